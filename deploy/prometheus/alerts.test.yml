@@ -77,3 +77,16 @@ tests:
         eval_time: 5m
         exp_samples:
           - { labels: '{alertname="SiteswitchRequestsFailing", operation="put"}', value: 1 }
+
+  - name: a week without a rehearsal opens a ticket, whichever site's controller knows of the last
+    interval: 1m
+    input_series:
+      - { series: 'siteswitch_rehearsal_passed_timestamp_seconds{place="east"}', values: -900000x20 }
+      - { series: 'siteswitch_rehearsal_passed_timestamp_seconds{place="west"}', values: -604200x20 }
+      - { series: siteswitch_places_answering, values: 3x20 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 9m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples:
+          - { labels: '{alertname="SiteswitchNotRehearsed"}', value: 1 }

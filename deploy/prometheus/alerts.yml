@@ -100,6 +100,13 @@ groups:
           summary: Stranded writes wait for a choice.
           action: Run `siteswitch conflicts list`.
 
+      - alert: SiteswitchNotRehearsed
+        expr: time() - max(siteswitch_rehearsal_passed_timestamp_seconds) > 7 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: No rehearsal of a switch has passed for a week.
+          action: Run `siteswitch rehearse`, and mend what it names. `siteswitch history` has the earlier ones.
+
       - alert: SiteswitchNodeDown
         expr: up{job=~"siteswitch|lorewiki"} == 0
         for: 5m

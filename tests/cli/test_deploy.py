@@ -8,6 +8,7 @@ import socket
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -60,6 +61,19 @@ def test_every_metric_that_an_alert_or_a_panel_uses_is_served(module_lab, wait_f
         f"{module_lab.urls('east')[0]}/metrics",
     )
     assert used <= set(re.findall(r"^\w+", text, re.MULTILINE))
+
+
+def test_a_rehearsal_that_passes_moves_the_metric_of_its_alert(module_lab, wait_for):
+    info = module_lab.info()
+
+    def passed_at():
+        text = output("curl", "-fsS", "--cacert", info["ca_file"], f"{info['console']}/metrics")
+        return [round(float(at)) for at in re.findall(r"^siteswitch_rehearsal_passed\w+ (.+)", text, re.MULTILINE)]
+
+    wait_for(lambda: passed_at() == [0])
+    code, rehearsal = module_lab.run("rehearse")
+    assert code == 0, rehearsal["reason"]
+    wait_for(lambda: passed_at() == [round(datetime.fromisoformat(rehearsal["started"]).timestamp())])
 
 
 def test_curl_through_haproxy_sees_no_error_across_planned_switches(module_lab, tmp_path, wait_for):

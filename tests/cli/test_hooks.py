@@ -49,6 +49,7 @@ def test_hooks_gate_a_switch_hear_of_its_end_and_never_stop_a_failover(lab, wiki
         "daemon": {"when": ["after"], "command": ["sh", "-c", daemon, str(tmp_path / "alive")], "timeout_s": 2},
         "missing": {"when": ["after"], "operations": ["failover"], "command": [str(tmp_path / "missing")]},
     }
+    hooks["gate"]["operations"] = ["switch", "failover", "rehearse"]
     install(lab, hooks, wait_for)
 
     assert lab.run("switch", "--to", "west", "--dry-run")[1]["hooks"] == []
@@ -73,6 +74,8 @@ def test_hooks_gate_a_switch_hear_of_its_end_and_never_stop_a_failover(lab, wiki
     lab.unstall("rows")
 
     jam.touch()
+    code, rehearsal = lab.run("rehearse")
+    assert (code, rehearsal["order"]["to"], results(rehearsal)) == (3, "east", {("gate", "before"): False})
     code, refused = lab.run("switch", "--to", "east")
     assert (code, refused["writer"], results(refused)["gate", "before"]) == (3, "west", False)
     child = int(jam.read_text())

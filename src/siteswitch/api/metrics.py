@@ -1,6 +1,7 @@
 """Prometheus metrics. A figure that is unknown has no sample, so it can never be read as zero."""
 
 import asyncio
+import contextlib
 from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import get_args, get_type_hints
@@ -13,19 +14,31 @@ from prometheus_client.registry import Collector
 
 from siteswitch.controller.desk import Desk
 from siteswitch.protocol.cases import SiteStatus, Status
+from siteswitch.protocol.operations import Rehearse
+from siteswitch.runtime.faults import FAULTS
 
 _STATES = get_args(get_type_hints(SiteStatus)["state"])
-_STATUS_WAIT_S = 5
+_STATUS_WAIT_S, _HISTORY_WAIT_S = 5, 3
+_OPERATIONS_SEARCHED = 1000
 
 
 def handler(desk: Desk | None, places: int) -> Handler:
     async def handle(_: web.Request) -> web.Response:
         body = generate_latest()
         if desk is not None:
-            body += generate_latest(_StatusGauges(await asyncio.wait_for(desk.status(), _STATUS_WAIT_S), places))
+            status, rehearsed = await asyncio.gather(asyncio.wait_for(desk.status(), _STATUS_WAIT_S), _rehearsed(desk))
+            body += generate_latest(_StatusGauges(status, places, rehearsed))
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
 
     return handle
+
+
+async def _rehearsed(desk: Desk) -> float | None:
+    """When the last rehearsal that passed was begun, or 0 if none is among the latest operations."""
+    with contextlib.suppress(*FAULTS):
+        history = await asyncio.wait_for(desk.history(_OPERATIONS_SEARCHED), _HISTORY_WAIT_S)
+        return max((op.started for op in history if isinstance(op.order, Rehearse) and op.outcome == "done"), default=0)
+    return None
 
 
 def _gauge(name: str, help_: str, labels: list[str], samples: dict[tuple[str, ...], float | None]) -> GaugeMetricFamily:
@@ -40,6 +53,7 @@ def _gauge(name: str, help_: str, labels: list[str], samples: dict[tuple[str, ..
 class _StatusGauges(Collector):
     status: Status
     places: int
+    rehearsed: float | None
 
     def collect(self) -> Iterator[GaugeMetricFamily]:
         status, sites = self.status, self.status.sites.items()
@@ -53,6 +67,7 @@ class _StatusGauges(Collector):
             ("places", "Places in the configuration.", self.places),
             ("places_answering", "Places whose keepers answer this controller.", len(status.places_answering)),
             ("operation_running", "1 while an operation runs.", status.operation is not None),
+            ("rehearsal_passed_timestamp_seconds", "When a rehearsal last passed, or 0.", self.rehearsed),
         ):
             yield _gauge(name, help_, [], {(): value})
         yield _gauge(

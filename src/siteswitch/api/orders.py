@@ -79,6 +79,7 @@ def _validate(order: operations.AnyOrder, config: Config) -> None:
 
 for _type, _summary in (
     (operations.Switch, "Move the writer as planned, losing nothing."),
+    (operations.Rehearse, "Do all of a switch but the fence."),
     (operations.Failover, "Move the writer in an emergency, and report what may be lost."),
     (operations.Rejoin, "Bring the old site back as the standby, then reconcile."),
     (operations.Reconcile, "Repair what can be repaired now."),

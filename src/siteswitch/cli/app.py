@@ -68,6 +68,7 @@ def siteswitch() -> None:
 for _command in (
     look.status,
     look.lagging,
+    orders.rehearse,
     orders.switch,
     orders.abort,
     orders.failover,

@@ -18,6 +18,20 @@ _dry_run = click.option("--dry-run", is_flag=True, help="Run the real checks, pr
 _to = click.option(
     "--to", required=True, metavar="SITE", shell_complete=complete_site, help="The site that will write."
 )
+_max_pause = click.option(
+    "--max-pause-s",
+    type=_SECONDS,
+    default=60,
+    metavar="S",
+    help="Abort rather than refuse writes for longer. [default: 60]",
+)
+_drain_timeout = click.option(
+    "--drain-timeout-s",
+    type=_SECONDS,
+    default=300,
+    metavar="S",
+    help="How long SITE may take to catch up first. [default: 300]",
+)
 _expect_epoch = click.option("--expect-epoch", type=click.IntRange(0), metavar="N", help="Refuse in any other epoch.")
 
 
@@ -39,10 +53,10 @@ def give(session: Session, type_: str, order: Json, confirm: str | None = None) 
 
 def _confirmed(session: Session, type_: str, order: Json, word: str) -> Json:
     need_terminal("Add --yes, or try --dry-run.")
-    rehearsal = follow.run(session.controllers, type_, order | {"dry_run": True})
-    if rehearsal["outcome"] not in ("done", "needs_attention"):
-        session.finish(rehearsal, wording.operation)
-    note(wording.operation(rehearsal))
+    dry_run = follow.run(session.controllers, type_, order | {"dry_run": True})
+    if dry_run["outcome"] not in ("done", "needs_attention"):
+        session.finish(dry_run, wording.operation)
+    note(wording.operation(dry_run))
     what = f"the site's name ({word})" if word in session.config.sites else f"`{word}`"
     click.echo(f"To go ahead, type {what}: ", nl=False, err=True)
     try:
@@ -53,25 +67,13 @@ def _confirmed(session: Session, type_: str, order: Json, word: str) -> Json:
         raise Failure("refused", f"The answer was not {word}. Nothing changed.")
     # What was agreed to holds only for the epoch that it was shown in.
     unbound = word in session.config.sites and order.get("expect_epoch") is None
-    return order | {"expect_epoch": rehearsal["epoch"]} if unbound else order
+    return order | {"expect_epoch": dry_run["epoch"]} if unbound else order
 
 
 @click.command(epilog=examples("switch --to west --dry-run", "switch --to west --why 'power work in east'"))
 @_to
-@click.option(
-    "--max-pause-s",
-    type=_SECONDS,
-    default=60,
-    metavar="S",
-    help="Abort rather than refuse writes for longer. [default: 60]",
-)
-@click.option(
-    "--drain-timeout-s",
-    type=_SECONDS,
-    default=300,
-    metavar="S",
-    help="How long SITE may take to catch up first. [default: 300]",
-)
+@_max_pause
+@_drain_timeout
 @_expect_epoch
 @_dry_run
 @why_option
@@ -79,6 +81,21 @@ def _confirmed(session: Session, type_: str, order: Json, word: str) -> Json:
 def switch(session: Session, **order: Any) -> None:
     """Move the writer as planned. No acknowledged write is lost."""
     give(session, "switch", order, confirm=order["to"])
+
+
+@click.command(epilog=examples("rehearse --to west", "rehearse --why 'weekly rehearsal'"))
+@click.option("--to", metavar="SITE", shell_complete=complete_site, help="The site to try. [default: the standby]")
+@_max_pause
+@_drain_timeout
+@why_option
+@with_session
+def rehearse(session: Session, **order: Any) -> None:
+    """Do all of a switch but the fence. No write is paused."""
+    if order["to"] is None:
+        if not (writer := session.controllers.status(brief=True)["writer"]):
+            raise Failure("refused", "It is not known which site writes. Nothing changed. See `status`.")
+        order["to"] = session.config.peer_of(writer)
+    give(session, "rehearse", order)
 
 
 @click.command(epilog=examples("abort --why 'traffic is peaking'"))

@@ -17,6 +17,7 @@ from siteswitch.config.secrets import Secret
 
 Role = Literal["keeper", "scribe", "auditor", "controller", "relay"]
 BodyStore = Literal["content", "blobs"]
+Hooked = Literal["switch", "rehearse", "failover", "rejoin", "reconcile", "resolve", "audit", "abort"]
 Address = Annotated[str, Meta(pattern=r"^[^\s/@]+:\d{1,5}$", description='"HOST:PORT"')]
 RowsUrl = Annotated[
     str,
@@ -188,9 +189,7 @@ class Token(Section, frozen=True):
 
 class Hook(Section, frozen=True):
     when: list[Literal["before", "after", "abort"]]
-    operations: list[Literal["switch", "failover", "rejoin", "reconcile", "resolve", "audit", "abort"]] = field(
-        default_factory=lambda: ["switch", "failover"]
-    )
+    operations: list[Hooked] = field(default_factory=lambda: ["switch", "failover"])
     command: list[str] = field(default_factory=list)
     """A program and its arguments. It gets the event on standard input."""
     url: Secret | None = None

@@ -113,7 +113,7 @@ class Controller:
             return run.operation
 
     async def _home_of(self, order: AnyOrder) -> str:
-        if isinstance(order, operations.Switch | operations.Failover):
+        if isinstance(order, operations.Switch | operations.Rehearse | operations.Failover):
             return order.to
         # A site that is just back still takes itself for the writer, and these are the orders that it then gets.
         after_failover = isinstance(order, operations.Rejoin | operations.Reconcile)

@@ -11,6 +11,7 @@ from siteswitch.operations.backups import lost_journal
 from siteswitch.operations.failover import failover
 from siteswitch.operations.moves import expect_epoch
 from siteswitch.operations.reconcile import reconcile
+from siteswitch.operations.rehearse import rehearse
 from siteswitch.operations.rejoin import rejoin
 from siteswitch.operations.run import Ended, Run
 from siteswitch.operations.status import Observer
@@ -33,6 +34,8 @@ async def perform(run: Run, observer: Observer, repairing: asyncio.Lock) -> Ende
                 return lost_target.aborted(order.to)
             case operations.Switch():
                 return await switch(run, order, observer)
+            case operations.Rehearse():
+                return await rehearse(run, order, observer)
             case operations.Failover():
                 return await failover(run, order, observer)
             case operations.Abort():

@@ -22,6 +22,7 @@ from siteswitch.runtime import clock
 
 _KEPT_BYTES = 300
 _PIPE_BYTES = 1 << 20
+_MEND = "Mend the hook, then run the same command again."
 
 
 async def around(run: Run, perform: Callable[[Run], Awaitable[Ended]]) -> Ended:
@@ -34,15 +35,18 @@ async def around(run: Run, perform: Callable[[Run], Awaitable[Ended]]) -> Ended:
     failures = _failures(run, ("before",))
     # Nothing that is broken may stand in the way of an emergency.
     if failures and not run.operation.begun and not isinstance(order, operations.Failover | operations.Abort):
-        ending = Ended("refused", " ".join(failures), "Mend the hook, then run the same command again.")
+        ending = Ended("refused", " ".join(failures), _MEND)
         failures = []
     else:
         ending = await perform(run)
     run.close_step()
     ending = await run.stand_by(ending)
-    moments: tuple[Moment, ...] = ("after", "abort") if ending.outcome == "aborted" else ("after",)
+    rehearsed = isinstance(order, operations.Rehearse)
+    moments: tuple[Moment, ...] = ("after", "abort") if ending.outcome == "aborted" or rehearsed else ("after",)
     await _fire(run, moments, ending)
     failures += _failures(run, moments)
+    if rehearsed and failures and ending.outcome == "done":
+        ending = Ended("needs_attention", ending.happened, _MEND)
     return Ended(ending.outcome, " ".join([ending.happened, *failures]), ending.next_step)
 
 

@@ -14,7 +14,7 @@ from siteswitch.network.calls import Unreachable
 from siteswitch.operations.colleagues import Colleagues
 from siteswitch.protocol.journal import State
 from siteswitch.protocol.messages.scribes import Standing
-from siteswitch.protocol.operations import Failover, Operation, Outcome, Step, Switch
+from siteswitch.protocol.operations import Failover, Operation, Outcome, Rehearse, Step, Switch
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
@@ -200,7 +200,7 @@ def site_running(site: Site, operation: Operation) -> str:
     for name in site.config.sites:
         if operation.controller in site.config.places[name].controllers:
             return name
-    if isinstance(operation.order, Switch | Failover):
+    if isinstance(operation.order, Switch | Rehearse | Failover):
         return operation.order.to
     with contextlib.suppress(Unreachable):
         return site.journal.state.writer

@@ -27,6 +27,14 @@ class Switch(Order, frozen=True):
     expect_epoch: int | None = None
 
 
+class Rehearse(Order, frozen=True):
+    """All of a switch but the fence."""
+
+    to: str
+    max_pause_s: float = 60
+    drain_timeout_s: float = 300
+
+
 class Failover(Order, frozen=True):
     to: str
     confirm_down: tuple[str, ...] = ()
@@ -63,7 +71,7 @@ class Abort(Order, frozen=True):
     """Ends a switch that is still draining."""
 
 
-AnyOrder = Switch | Failover | Rejoin | Reconcile | Resolve | Audit | Abort
+AnyOrder = Switch | Rehearse | Failover | Rejoin | Reconcile | Resolve | Audit | Abort
 CHECK, DRAIN, FENCE, DRAIN_THE_REST, OPEN = "check", "drain", "fence", "drain the rest", "open the new epoch"
 """The steps that another process acts on."""
 TURN = "wait for an earlier operation"

@@ -45,7 +45,10 @@ def unchanged(site: Site, order: Switch) -> State:
 
 class Approaching:
     def __init__(self, site: Site, order: Switch, move: Move, tasks: Tasks, budget_s: Callable[[], float]) -> None:
-        """`budget_s` gives the part of the allowed pause that held writes and the last drain may take together."""
+        """`budget_s` gives the part of the allowed pause that held writes and the last drain may take together.
+
+        For an order that is a dry run, it holds back no write.
+        """
         self._site, self._order, self._move, self._tasks, self._budget_s = site, order, move, tasks, budget_s
         self._began = clock.now()
         self._approach, self._holds = Approach(order.drain_timeout_s), Holds(order.drain_timeout_s)
@@ -57,6 +60,11 @@ class Approaching:
     @property
     def budget_left_s(self) -> float:
         return self._budget_s() - self._holds.held_s(self._waited_s)
+
+    @property
+    def predicted_s(self) -> float:
+        """How long the rest would take to drain after a fence."""
+        return self._approach.predicted_s
 
     async def run(self) -> None:
         """Returns when it is time to fence."""
@@ -159,10 +167,14 @@ class Approaching:
 
     def _longest_hold_s(self) -> float:
         """The rest of the budget is the time that its release takes to reach the guards."""
+        if self._order.dry_run:
+            return 0
         return self._budget_s() - (2 * _TICK_S + _ASK_S + self._site.journal.round_trip_s)
 
     async def _steer(self) -> None:
         """A hold lapses at the old site unless it is renewed."""
+        if self._order.dry_run:
+            return
         self._holds.observe(await self._left(), self._waited_s, self._longest_hold_s())
         if (hold := self._holds.at(self._waited_s)) != self._told:
             log.info("holding back the writes above these sizes: %s", hold)

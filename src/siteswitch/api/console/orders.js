@@ -1,4 +1,4 @@
-// The dialog behind every button. An order that moves the writer or gives up data is rehearsed first, and then needs the
+// The dialog behind every button. An order that moves the writer or gives up data has a dry run first, and then needs the
 // site's name typed. It goes out with the epoch that was shown, so it is refused if the state has moved on.
 
 import { order } from "./api.js";
@@ -6,25 +6,29 @@ import { field, h, loader, notice, pause, put } from "./dom.js";
 import { figures, progress, verdict } from "./operation.js";
 import { latest, stillWriting } from "./writes.js";
 
-const REHEARSAL_MS = { failover: 700, switch: 2000 }; // A switch's checks write to the new site's stores.
+const DRY_RUN_MS = { failover: 700, switch: 2000 }; // A switch's checks write to the new site's stores.
 const STALE_MS = 3000;
 
 const ORDERS = {
   switch: (site) => ({
-    label: `Switch to ${site}`, style: "primary", rehearse: true, body: { to: site },
+    label: `Switch to ${site}`, style: "primary", dryRun: true, body: { to: site },
     about: `Writes pause briefly while ${site} catches up. Nothing acknowledged is lost. If it cannot finish in time, it aborts.`,
   }),
+  rehearse: (site) => ({
+    label: "Rehearse", body: { to: site },
+    about: `Does all of a switch to ${site} but the fence: it checks, tries writes, drains and compares reads. No write is paused.`,
+  }),
   failover: (site) => ({
-    label: `Fail over to ${site}`, style: "danger", rehearse: true, body: { to: site },
+    label: `Fail over to ${site}`, style: "danger", dryRun: true, body: { to: site },
     about: `For emergencies. ${site} takes writes at once, without waiting for what it lacks. The report lists every such key. ` +
       "The figure below is kept up to date, and grows for as long as the other site takes writes.",
   }),
   alone: (site) => ({
-    type: "failover", label: `Go on alone in ${site}`, style: "danger", rehearse: true, body: { to: site },
+    type: "failover", label: `Go on alone in ${site}`, style: "danger", dryRun: true, body: { to: site },
     about: `${site} cannot reach a second place, so it takes no writes. It may go on alone only if the others are stopped.`,
   }),
   giveUp: (site) => ({
-    type: "reconcile", label: `Give up on ${site}`, style: "danger", rehearse: true, body: { give_up_on: site },
+    type: "reconcile", label: `Give up on ${site}`, style: "danger", dryRun: true, body: { give_up_on: site },
     about: `Declares the data stranded in ${site} gone for good. Each lost key is left at an earlier revision, or removed.`,
   }),
   rejoin: (site) => ({
@@ -49,9 +53,9 @@ function open(plan, site, silentPlaces) {
   const typed = h("input", { autocomplete: "off", autocapitalize: "none", spellcheck: "false", oninput: arm });
   const go = h(`button.${plan.style || "primary"}`, plan.label);
   const cost = h("div", { "aria-live": "polite" });
-  const down = silentPlaces.map((place) => h("input", { type: "checkbox", value: place, onchange: () => rehearse(false) }));
-  const undelete = h("input", { type: "checkbox", onchange: () => rehearse(false) });
-  let rehearsal = null;
+  const down = silentPlaces.map((place) => h("input", { type: "checkbox", value: place, onchange: () => runDry(false) }));
+  const undelete = h("input", { type: "checkbox", onchange: () => runDry(false) });
+  let prediction = null;
 
   function onclose() {
     dialog.remove();
@@ -68,37 +72,37 @@ function open(plan, site, silentPlaces) {
   }
 
   function arm() {
-    const passed = ["done", "needs_attention"].includes(rehearsal?.outcome);
-    go.disabled = Boolean(plan.rehearse) && !(passed && typed.value.trim() === site);
+    const passed = ["done", "needs_attention"].includes(prediction?.outcome);
+    go.disabled = Boolean(plan.dryRun) && !(passed && typed.value.trim() === site);
   }
 
   /** The order goes out with the epoch of the first run, so `again` only brings the cost up to date. */
-  const rehearse = loader(cost, async (again, isLatest) => {
+  const runDry = loader(cost, async (again, isLatest) => {
     if (!again) {
-      rehearsal = null;
+      prediction = null;
       arm();
       put(cost, notice("", "Running the checks…"));
     }
     const withdraw = setTimeout(() => again && isLatest() && put(cost, notice("warn", "What this would cost now is not known.")), STALE_MS);
     const result = await order(plan.type, { ...body(), dry_run: true }).finally(() => clearTimeout(withdraw));
-    if (isLatest()) rehearsal = { ...result, epoch: rehearsal?.epoch ?? result.epoch };
+    if (isLatest()) prediction = { ...result, epoch: prediction?.epoch ?? result.epoch };
     if (result.outcome === "refused") lastResort.hidden = down.length === 0;
     arm();
     const warning = plan.type === "failover" && latest.status?.writer !== site && stillWriting(latest.status);
     return [warning && notice("warn", warning), verdict(result), figures(result)];
   });
 
-  async function keepRehearsing() {
-    await rehearse(false);
-    while (plan.type in REHEARSAL_MS && cost.isConnected) {
-      await pause(REHEARSAL_MS[plan.type]);
-      if (cost.isConnected) await rehearse(true);
+  async function keepPredicting() {
+    await runDry(false);
+    while (plan.type in DRY_RUN_MS && cost.isConnected) {
+      await pause(DRY_RUN_MS[plan.type]);
+      if (cost.isConnected) await runDry(true);
     }
   }
 
   async function onsubmit(event) {
     event.preventDefault();
-    const given = { ...body(), ...(plan.rehearse && { expect_epoch: rehearsal.epoch }) };
+    const given = { ...body(), ...(plan.dryRun && { expect_epoch: prediction.epoch }) };
     const [steps, leave] = [h("div", notice("", "Sending the order…")), close("Close")];
     put(dialog, steps, h("div.actions", leave));
     leave.focus();
@@ -112,10 +116,10 @@ function open(plan, site, silentPlaces) {
     down.length > 1 && h("label", undelete, ` I accept that ${site} may serve keys that were deleted without it`));
   put(dialog, h("form", { onsubmit },
     h("h2", plan.label), h("p.quiet", plan.about), cost, lastResort,
-    plan.rehearse && field(`Type ${site} to go ahead`, typed),
+    plan.dryRun && field(`Type ${site} to go ahead`, typed),
     field("Why (for the history)", why),
     h("div.actions", close("Cancel"), go)));
   document.body.append(dialog);
   dialog.showModal();
-  if (plan.rehearse) keepRehearsing();
+  if (plan.dryRun) keepPredicting();
 }

@@ -48,7 +48,7 @@ function buttons(session, status, site) {
   // A switch needs the old writer. A failover strands writes, so it leads only when they are known to be down.
   const { tone } = aboutWrites(status);
   if (tone === "bad") return [orderButton("failover", site, silent, "primary"), orderButton("switch", site, [], "plain")];
-  return [orderButton("switch", site, [], status.sites[status.writer].state === "unreachable" ? "plain" : "primary"), orderButton("failover", site, silent)];
+  return [orderButton("switch", site, [], status.sites[status.writer].state === "unreachable" ? "plain" : "primary"), orderButton("rehearse", site), orderButton("failover", site, silent)];
 }
 
 function siteCard(session, site) {

@@ -35,6 +35,15 @@ class Inherit(Call[Progress]):
     """It may have begun already, so a scribe that has restarted must not begin it again."""
 
 
+class Practise(Call[Progress]):
+    """Tells a standby's scribe to drain as it would for this switch, and to stop short of the fence."""
+
+    operation: str
+    order: Switch
+    seen_step: str = ""
+    begun: bool = False
+
+
 class Seize(Call[Progress]):
     """Tells a scribe to carry out a failover. Repeat it to follow the progress."""
 
