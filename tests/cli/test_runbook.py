@@ -1,12 +1,13 @@
 """Runs the runbook's commands as written, on a terminal, with each section's fault in force."""
 
+import itertools
 import os
 import pty
 import re
 import subprocess
 import sys
 import tomllib
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import pytest
@@ -46,12 +47,45 @@ def follow(lab, tmp_path):
     return follow
 
 
+@pytest.fixture
+def workers(lab, wiki, wait_for, tmp_path):
+    """Runs a worker at each site, as the runbook says. `work_at` queues a job, and waits for that site to do it."""
+    line, numbers = re.search(r"^siteswitch run .*", RUNBOOK, re.MULTILINE)[0], itertools.count()
+    (tmp_path / "queue").mkdir()
+
+    def work_at(site):
+        (job := tmp_path / "queue" / f"Job-{next(numbers)}").touch()
+        wait_for(lambda: wiki.get(site, job.name) == site and not job.exists())
+
+    @contextmanager
+    def workers():
+        with ExitStack() as running:
+            for site in ("east", "west"):
+                config = configs.path_of(lab.folder, lab.nodes(site, "web")[0].name)
+                worker = [sys.executable, Path(__file__).with_name("worker.py"), site, lab.urls(site)[0], tmp_path]
+                command = [sys.executable, "-m", *line.replace("SITE", site).removesuffix("WORKER").split(), *worker]
+                log = running.enter_context((tmp_path / f"{site}.log").open("w"))
+                runner = subprocess.Popen(command, stderr=log, env=os.environ | {"SITESWITCH_CONFIG": str(config)})
+                running.enter_context(runner)
+                running.callback(runner.kill)
+            wait_for(lambda: all(s["jobs"] for s in lab.run("status", "--via", "west")[1]["sites"].values()))
+            yield work_at
+        assert "overlaps" not in (tmp_path / "log").read_text()
+
+    return workers
+
+
 def test_no_section_is_left_out():
     assert set(re.findall(r'follow\("(.+?)"\)', Path(__file__).read_text())) == SECTIONS.keys()
 
 
-def test_a_move_a_failback_and_a_new_witness(lab, follow, wiki, wait_for, tmp_path):
-    follow("Planned move")
+def test_a_move_a_failback_and_a_new_witness(lab, follow, workers, wiki, wait_for, tmp_path):
+    with workers() as work_at:
+        work_at("east")
+        assert "as east does" in follow("Planned move")
+        work_at("west")
+        # A stall that outlasts a lease kills the worker, which then has no last words.
+        assert wiki.get("west", "Last-words") == "east" or "lease had run out" in (tmp_path / "east.log").read_text()
     assert wiki.put("west", "Atlantis", "written in west") == 201
     follow("Failback")
     assert wiki.get("east", "Atlantis") == "written in west"
@@ -116,11 +150,14 @@ def test_two_keepers_that_are_added_outlast_the_first(lab, follow, wiki, wait_fo
         assert wiki.get("west", "Atlantis") == f"after {nodes[-1].name}"
 
 
-def test_an_emergency_and_its_repair(lab, follow, wiki, tmp_path):
-    lab.stall("rows")
-    assert [wiki.put("east", title, "stranded text") for title in ("Atlantis", "Lemuria")] == [201, 201]
-    lab.kill("east")
-    assert "Lemuria" in follow("Emergency")
+def test_an_emergency_and_its_repair(lab, follow, workers, wiki, tmp_path):
+    with workers() as work_at:
+        work_at("east")
+        lab.stall("rows")
+        assert [wiki.put("east", title, "stranded text") for title in ("Atlantis", "Lemuria")] == [201, 201]
+        lab.kill("east")
+        assert "Lemuria" in follow("Emergency")
+        work_at("west")
     assert "Lemuria" in (tmp_path / "report.csv").read_text()
     assert wiki.put("west", "Atlantis", "a stopgap") == 201
     lab.unstall("rows")

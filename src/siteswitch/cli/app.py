@@ -85,6 +85,7 @@ for _command in (
     install.serve,
     install.guard,
     install.gateway,
+    install.run,
 ):
     siteswitch.add_command(_command)
 

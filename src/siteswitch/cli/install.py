@@ -7,6 +7,7 @@ import click
 from siteswitch.cli.outcome import Failure
 from siteswitch.cli.session import Session, complete_site, examples, with_session
 from siteswitch.config import Tls
+from siteswitch.protocol.operations import MAX_WAIT_S
 
 _SQL = "127.0.0.1:6432"
 
@@ -84,3 +85,24 @@ def gateway(
         Addresses(sql or (None if s3 else _SQL), s3, migrations, http),
         certificate,
     )
+
+
+@click.command(
+    context_settings={"allow_interspersed_args": False},
+    epilog=examples("run --site east -- celery -A shop worker", "run --site east --grace-s 120 -- cron -f"),
+)
+@click.option("--site", required=True, shell_complete=complete_site, help="The site that this process runs in.")
+@click.option(
+    "--grace-s",
+    type=click.FloatRange(0, MAX_WAIT_S),
+    default=30,
+    metavar="S",
+    help="How long a planned switch waits for COMMAND to stop, before it is killed. [default: 30]",
+)
+@click.argument("command", nargs=-1, required=True)
+@with_session
+def run(session: Session, site: str, grace_s: float, command: tuple[str, ...]) -> None:
+    """Keep COMMAND running while this site is the writer, and stopped otherwise."""
+    from siteswitch.jobs import process
+
+    process.run(session.config, session.site("--site", site), list(command), grace_s)

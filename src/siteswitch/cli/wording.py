@@ -146,6 +146,8 @@ def status(status: Json) -> str:
 def _readiness(name: str, site: Json) -> Iterator[str]:
     if site["note"] and site["note"] not in site.get("problems", ()):
         yield f"{name}: {site['note']}"
+    if jobs := site.get("jobs"):
+        yield f"{name} runs {sum(jobs.values()):,} of its {_plural(len(jobs), 'job')}."
     if "ready" in site:
         yield f"{name} is {'ready.' if site['ready'] else 'not ready:'}"
         yield from (f"  {problem}" for problem in site["problems"][:_PROBLEMS_SHOWN])

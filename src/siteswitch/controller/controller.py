@@ -26,7 +26,7 @@ from siteswitch.protocol.cases import Finding, FindingState, Lagging, Problem, S
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.auditors import Ping
-from siteswitch.protocol.messages.controllers import Changes, Start, Sync, Watch
+from siteswitch.protocol.messages.controllers import Changes, JobCheckIn, Start, Sync, Watch
 from siteswitch.protocol.messages.readiness import CheckIn, Guards, Process
 from siteswitch.protocol.operations import AnyOrder, Operation
 from siteswitch.protocol.versions import Version
@@ -78,6 +78,8 @@ class Controller:
                 return [id_ for id_, run in self._runs.items() if run.operation.outcome is None]
             case CheckIn():
                 return await self._roll.check_in(call), self._survey.local
+            case JobCheckIn():
+                return await self._observer.jobs.check_in(call)
             case Guards():
                 return await self._guards(call)
             case Start(id_, order, who, only_copy, part_of):

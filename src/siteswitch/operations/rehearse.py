@@ -32,6 +32,9 @@ async def rehearse(run: Run, order: operations.Rehearse, observer: Observer) -> 
     if unlike:
         happened = f"Of {counted(compared, 'key')}, {len(unlike):,} would read otherwise at {site.name}"
         return Ended("needs_attention", f"{happened}: {'; '.join(unlike[:_NAMED])}.", "Run `audit`, then `reconcile`.")
+    if observer.jobs.at(state.writer) and not observer.jobs.at(site.name):
+        happened = f"{state.writer} has jobs, and none would take over at {site.name}."
+        return Ended("needs_attention", happened, f"Start each there with `run --site {site.name}`.")
     passed = (
         f"{site.name} took each kind of write, caught up, and read {counted(compared, 'key')} as {state.writer} does"
     )

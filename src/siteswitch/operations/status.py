@@ -14,6 +14,7 @@ from functools import cache, partial
 from msgspec.structs import replace
 
 from siteswitch.operations.colleagues import Colleagues
+from siteswitch.operations.jobs import Jobs
 from siteswitch.operations.peer import why_stuck
 from siteswitch.operations.run import notable, site_running
 from siteswitch.operations.survey import Survey
@@ -123,6 +124,7 @@ def _judged(status: SiteStatus, verdict: Verdict) -> SiteStatus:
 class Observer:
     def __init__(self, site: Site, colleagues: Colleagues, survey: Survey) -> None:
         self._site, self._journal, self._colleagues, self.survey = site, site.journal, colleagues, survey
+        self.jobs = Jobs()
         self._backlogs: dict[str, dict[Store, _Backlog]] = {}
         self._ledger = Ledger(0)
         self._flaws: dict[str, str] = {}
@@ -297,6 +299,7 @@ class Observer:
     def _site_status(self, name: str, state: State, keys: Callable[[str, Store], set[int]] | None) -> SiteStatus:
         journal, published = self._journal, state.sites[name]
         result = SiteStatus("standby", {store: StoreLag() for store in STORES})
+        result.jobs = {job.name: job.running for job in self.jobs.at(name)}
         silent_s = min(tip.silent_s for tip in journal.tips.values())
         if not self._colleagues.reachable(name):
             result.state = "unreachable"

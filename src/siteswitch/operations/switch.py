@@ -28,9 +28,13 @@ async def switch(run: Run, order: operations.Switch, observer: Observer) -> Ende
         return ended
     checked = Checked.of(run.operation)
     order = operations.Switch(order.to, min(order.max_pause_s, MAX_PAUSE_S), order.drain_timeout_s, checked.epoch)
-    # The scribe drains, has the old site fenced, drains the rest and opens the new epoch: see `scribe/handoff.py`.
-    progress = await follow(run, partial(Inherit, run.operation.id, order), order.drain_timeout_s + order.max_pause_s)
-    ended = await _how_it_ended(run, progress, checked)
+    with observer.jobs.stopped(run.site.peer_name):
+        if not (run.resumed or run.operation.part_of):  # During a way back, writes are down.
+            await observer.jobs.await_stop(run, run.site.peer_name)
+        # The scribe drains, has the old site fenced, drains the rest and opens the new epoch: see `scribe/handoff.py`.
+        inherit = partial(Inherit, run.operation.id, order)
+        progress = await follow(run, inherit, order.drain_timeout_s + order.max_pause_s)
+        ended = await _how_it_ended(run, progress, checked)
     if ended.outcome == "done" and not run.operation.part_of and (ending := await _as_the_first(run, observer)):
         return ending
     return await trial.after_switch(run, order, observer.survey, ended, unattended_s)
@@ -99,9 +103,7 @@ async def _wait_for_writes(run: Run, *, fenced: bool) -> tuple[State | None, boo
     """
     operation = run.operation
     run.step("wait for writes to reopen")
-    paused = [
-        step for step in operation.steps if step.name not in (operations.CHECK, operations.TURN, operations.DRAIN)
-    ]
+    paused = [step for step in operation.steps if step.name not in (*operations.PRELUDE, operations.DRAIN)]
     fenced_at = clock.now() - sum(step.seconds for step in paused)
     deadline = fenced_at + MAX_PAUSE_S - 2
     words = await _bar(run, deadline)

@@ -92,6 +92,8 @@ class SiteStatus(Struct):
     """Why it is not ready, in sentences."""
     warnings: list[str] = field(default_factory=list)
     """What else is wrong there, such as a dead node that others stand in for."""
+    jobs: dict[str, bool] = field(default_factory=dict)
+    """Each `siteswitch run` there, and whether its job is running."""
 
 
 Writes = Literal["up", "partial", "down", "unseen"]

@@ -74,7 +74,9 @@ class Abort(Order, frozen=True):
 AnyOrder = Switch | Rehearse | Failover | Rejoin | Reconcile | Resolve | Audit | Abort
 CHECK, DRAIN, FENCE, DRAIN_THE_REST, OPEN = "check", "drain", "fence", "drain the rest", "open the new epoch"
 """The steps that another process acts on."""
-TURN = "wait for an earlier operation"
+TURN, STOP_JOBS = "wait for an earlier operation", "stop the jobs"
+PRELUDE = CHECK, TURN, STOP_JOBS
+"""The steps that leave nothing to undo."""
 SAVE, REPAIR = "save the stranded writes", "repair"
 
 
@@ -215,4 +217,4 @@ class Operation(Struct):
 
     @property
     def begun(self) -> bool:
-        return any(step.name not in (CHECK, TURN) for step in self.steps)
+        return any(step.name not in PRELUDE for step in self.steps)

@@ -26,3 +26,15 @@ class Changes(Call[tuple[str, list[Operation], list[Finding]]]):
 
 class Sync(Call[None]):
     """Returns once the callee's casebook has everything that the other site's had."""
+
+
+class JobCheckIn(Call[bool]):
+    """From a `siteswitch run` to each controller of both sites. The reply says whether a switch wants its job stopped,
+    and is held for a while unless that is news."""
+
+    name: str
+    site: str
+    grace_s: float
+    running: bool
+    stopping: bool
+    """It has asked its job to stop, and starts none."""

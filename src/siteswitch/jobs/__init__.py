@@ -1,0 +1,1 @@
+"""`siteswitch run`: a job that runs at the writer alone."""

@@ -1,0 +1,40 @@
+"""The warden ends every process of a job."""
+
+import subprocess
+import sys
+
+import psutil
+import pytest
+
+from siteswitch.runtime import clock
+
+# Like cron, it starts its work in another session. That work ends once the file in $0 exists.
+JOB = """setsid sh -c 'echo $$; until [ -e "$0" ]; do sleep 0.05; done; echo finished' "$0" & wait"""
+
+
+@pytest.fixture
+def warden(tmp_path):
+    command = [sys.executable, "-m", "siteswitch.jobs.warden", "sh", "-c", JOB, tmp_path / "finish"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as process:
+        process.stdin.write(b"%f\n" % (clock.now() + 600))
+        process.work = psutil.Process(int(process.stdout.readline()))
+        yield process
+
+
+@pytest.mark.parametrize("event", ["the lease runs out", "the runner dies", "the job's first process dies"])
+def test_no_process_is_left(warden, event):
+    if event == "the lease runs out":
+        warden.stdin.write(b"%f\n" % (clock.now() + 0.2))
+    elif event == "the runner dies":
+        warden.stdin.close()
+    else:
+        warden.work.parent().kill()
+    assert (warden.wait(60), warden.work.is_running()) == (137, False)
+
+
+def test_work_under_way_may_finish_after_the_job_is_asked_to_stop(warden, tmp_path, wait_for):
+    first = warden.work.parent()
+    warden.stdin.write(b"terminate\n")
+    wait_for(lambda: not first.is_running())
+    (tmp_path / "finish").touch()
+    assert (warden.stdout.read(), warden.wait(60)) == (b"finished\n", 143)

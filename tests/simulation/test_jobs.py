@@ -1,0 +1,122 @@
+"""A job runs at the writer, and never at both sites."""
+
+import asyncio
+import contextlib
+from functools import partial
+
+import pytest
+from steps import FILE, until, write
+
+from siteswitch.jobs.runner import Runner
+from siteswitch.protocol.operations import Failover, Rehearse, Switch
+from siteswitch.runtime import clock
+from siteswitch_lab.simulation.layout import Layout
+from siteswitch_lab.simulation.run import run_script
+
+GRACE_S = 5
+
+
+class Job:
+    """The simulator starts no programs. As under a warden, it ends on time whatever becomes of its runner."""
+
+    def __init__(self, jobs, site):
+        self.site, self.asked, self._jobs, self._loop = site, False, jobs, jobs.loop
+        self.start, self._deadline, self._finish = jobs.loop.now, float("inf"), float("inf")
+        jobs.append(self)
+
+    @property
+    def end(self):
+        return min(self._deadline + self._jobs.dying_s, self._finish)
+
+    def allow_until(self, deadline):
+        if self._loop.now < self._deadline:
+            self._deadline = self._loop.now + max(deadline - clock.now(), 0)
+
+    def terminate(self):
+        self.asked, self._finish = True, self._loop.now + self._jobs.stopping_s
+
+    async def wait(self):
+        while self._loop.now < self.end:
+            await asyncio.sleep(0.05)
+        return 0
+
+
+class Jobs(list):
+    def __init__(self, world, sites=("east", "west"), stopping_s=2, dying_s=0):
+        self.loop, self.stopping_s, self.dying_s = world.loop, stopping_s, dying_s
+        for site in sites:
+            runner = Runner(world.services[f"{site}-web-0"]._site, "worker", partial(Job, self, site), GRACE_S)
+            world.loop.after(0, world.process(f"{site}-web-0"), runner.start)
+
+    async def run_at(self, site):
+        await until(lambda: any(job.site == site and job.end > self.loop.now for job in self))
+        assert all(job.end < self[-1].start for job in self[:-1])
+
+
+async def switch(stopping_s, world, clients, faults, operator):
+    await (jobs := Jobs(world, stopping_s=stopping_s)).run_at("east")
+    fenced_at = []
+    assert (await operator.order(Rehearse("west"))).outcome == "done"
+    assert not jobs[0].asked
+    world.events.tripwires["Yield"] = lambda: fenced_at.append(world.loop.now)
+    moved = await operator.order(Switch("west"))
+    await jobs.run_at("west")
+    assert (moved.outcome, len(jobs), jobs[0].asked, jobs[0].end < fenced_at[0]) == ("done", 2, True, True)
+    [step] = [step for step in moved.steps if step.name == "stop the jobs"]
+    assert step.seconds == pytest.approx(min(stopping_s, GRACE_S), abs=0.6)
+    assert moved.write_pause_seconds < 1
+
+
+@pytest.mark.parametrize("stopping_s", [2, 1000])
+def test_a_switch_waits_for_a_job_before_the_fence_and_no_longer_than_its_grace(stopping_s):
+    assert run_script(partial(switch, stopping_s), Layout()).offences == []
+
+
+async def abort(how, world, clients, faults, operator):
+    await (jobs := Jobs(world)).run_at("east")
+    with faults.lagging("blobs", 60), contextlib.ExitStack() as stack:
+        await write(clients, FILE)
+        order = asyncio.create_task(operator.order(Switch("west", drain_timeout_s=3)))
+        await until(lambda: jobs[0].end < world.loop.now)
+        if how == "the new site is lost":
+            stack.enter_context(faults.stopped("west"))
+        await jobs.run_at("east")
+    await order
+    assert [job.site for job in jobs] == ["east", "east"]
+
+
+@pytest.mark.parametrize("how", ["the drain takes too long", "the new site is lost"])
+def test_a_job_starts_again_after_a_switch_that_fails(how):
+    assert run_script(partial(abort, how), Layout()).offences == []
+
+
+async def fail_over(how, world, clients, faults, operator):
+    await (jobs := Jobs(world, dying_s=2 if how == "healthy" else 0)).run_at("east")
+    await asyncio.sleep(3)
+    with contextlib.ExitStack() as stack:
+        if how == "cut off":
+            stack.enter_context(faults.isolated("east"))
+        elif how == "frozen":
+            world.loop.pause(runner := world.process("east-web-0"))
+            stack.callback(world.loop.resume, runner)
+        assert (await operator.order(Failover("west"))).writer == "west"
+        await jobs.run_at("west")
+    await asyncio.sleep(5)
+    assert [job.site for job in jobs] == ["east", "west"]
+
+
+@pytest.mark.parametrize(
+    ("how", "witness"), [("cut off", True), ("frozen", True), ("frozen", False), ("healthy", False)]
+)
+def test_after_a_failover_a_job_starts_only_once_the_old_one_has_ended(how, witness):
+    assert run_script(partial(fail_over, how), Layout(witness=witness)).offences == []
+
+
+async def rehearse_with_no_runner_at_the_standby(world, clients, faults, operator):
+    await Jobs(world, ["east"]).run_at("east")
+    rehearsal = await operator.order(Rehearse("west"))
+    assert (rehearsal.outcome, "run --site west" in rehearsal.reason) == ("needs_attention", True)
+
+
+def test_a_rehearsal_fails_if_no_job_would_take_over():
+    assert run_script(rehearse_with_no_runner_at_the_standby, Layout()).offences == []
