@@ -1,11 +1,20 @@
 import json
+import os
+import re
+import shutil
+import socket
+import subprocess
 import threading
 import tomllib
 from http.server import BaseHTTPRequestHandler, HTTPServer
+from pathlib import Path
+from urllib.parse import urlsplit
 
 import psutil
 import pytest
 import tomli_w
+
+ROOT = Path(__file__).parents[2]
 
 
 @pytest.fixture
@@ -23,6 +32,25 @@ def webhook():
         server.shutdown()
 
 
+@pytest.fixture
+def balancer(lab, tmp_path):
+    """HAProxy, set up to hold requests as the manual says. It gives the website's address and the hook's URL."""
+    program = shutil.which("haproxy", path=f"{os.environ['PATH']}:/usr/sbin") or pytest.skip("haproxy is not on PATH")
+    rule = re.search(r"^http-request lua.*", (ROOT / "docs/monitoring.md").read_text(), re.MULTILINE)[0]
+    with socket.create_server(("127.0.0.1", 0)) as website, socket.create_server(("127.0.0.1", 0)) as hold:
+        text = "".join((ROOT / "deploy" / name).read_text() for name in ("haproxy-hold.cfg", "haproxy.cfg"))
+        text = re.sub(r"acl writes .*", rf"\g<0>\n    {rule}", text).replace("/etc/haproxy", str(ROOT / "deploy"))
+        text = text.replace(":8080", f"fd@{website.fileno()}").replace(":8081", f"fd@{hold.fileno()}")
+        text = text.replace("parse-resolv-conf", "nameserver unused 127.0.0.1:9")
+        for site in ("east", "west"):
+            text = text.replace(f"web-0.{site}.example.org:8000", urlsplit(lab.urls(site)[0]).netloc)
+        (tmp_path / "haproxy.cfg").write_text(text)
+        command, environment = [program, "-db", "-f", tmp_path / "haproxy.cfg"], {"SITESWITCH_HOLD_SECRET": "s" * 16}
+        with subprocess.Popen(command, env=environment, pass_fds=[website.fileno(), hold.fileno()]) as haproxy:
+            yield website.getsockname(), f"http://127.0.0.1:{hold.getsockname()[1]}/{'s' * 16}"
+            haproxy.terminate()
+
+
 def install(lab, hooks, wait_for):
     for path in lab.config_path.parent.glob("**/*.toml"):
         if "first_writer" in (table := tomllib.loads(path.read_text())):
@@ -37,12 +65,20 @@ def results(operation):
     return {(hook["name"], hook["when"]): hook["succeeded"] for hook in operation["hooks"]}
 
 
-def test_hooks_gate_a_switch_hear_of_its_end_and_never_stop_a_failover(lab, wiki, wait_for, webhook, tmp_path):
+def test_hooks_gate_a_switch_hear_of_its_end_and_never_stop_a_failover(
+    lab, wiki, wait_for, webhook, balancer, tmp_path
+):
     log, jam = tmp_path / "events", tmp_path / "jam"
     # While `jam` exists, the gate starts a child, notes its pid there, and hangs.
     gate = 'if [ -e "$0" ]; then sleep 600 & echo $! > "$0"; wait; fi'
     daemon = '(sleep 3; echo later; touch "$0") & echo started'
+    # Once requests are held, and a second before the fence, a client sends a write.
+    (host, port), hold = balancer
+    write = f"curl -sL -X PUT http://{host}:{port}/pages/Held -d '{json.dumps({'text': 'held'})}' -o /dev/null"
+    client = f"""{write} -w '%{{http_code}} %header{{lorewiki-site}}' > "$0" & sleep 1"""
     hooks = {
+        "balancer": {"when": ["pause", "resume"], "url": hold},
+        "client": {"when": ["pause"], "order": 1, "command": ["sh", "-c", client, str(tmp_path / "answer")]},
         "gate": {"when": ["before"], "command": ["sh", "-c", gate, str(jam)], "timeout_s": 3},
         "log": {"when": ["before", "after"], "command": ["tee", "-a", str(log)]},
         "pager": {"when": ["abort"], "url": f"http://127.0.0.1:{webhook.server_port}/"},
@@ -60,6 +96,8 @@ def test_hooks_gate_a_switch_hear_of_its_end_and_never_stop_a_failover(lab, wiki
         ["exit 0: started"],
     )
     wait_for((tmp_path / "alive").exists)
+    wait_for((tmp_path / "answer").read_text)
+    assert ((tmp_path / "answer").read_text(), switched["write_pause_seconds"] > 1) == ("201 west", True)
     events = [json.loads(line) for line in log.read_text().splitlines()]
     assert [(each["when"], each["writer"], each["outcome"], each["order"]["why"]) for each in events] == [
         ("before", "east", None, why),

@@ -14,6 +14,7 @@ from msgspec import Meta, Struct, field
 from siteswitch.config import libpq
 from siteswitch.config.mistakes import ConfigError, suggest
 from siteswitch.config.secrets import Secret
+from siteswitch.protocol.operations import MAX_WAIT_S, Moment
 
 Role = Literal["keeper", "scribe", "auditor", "controller", "relay"]
 BodyStore = Literal["content", "blobs"]
@@ -188,13 +189,15 @@ class Token(Section, frozen=True):
 
 
 class Hook(Section, frozen=True):
-    when: list[Literal["before", "after", "abort"]]
+    when: list[Moment]
     operations: list[Hooked] = field(default_factory=lambda: ["switch", "failover"])
     command: list[str] = field(default_factory=list)
     """A program and its arguments. It gets the event on standard input."""
     url: Secret | None = None
     """Where to POST the event."""
-    timeout_s: Annotated[float, Meta(gt=0, le=60)] = 10
+    timeout_s: Annotated[float, Meta(gt=0, le=MAX_WAIT_S)] = 10
+    order: int = 0
+    """Of the hooks with one `when`, those with a lower number end before this one begins."""
 
     def __post_init__(self) -> None:
         if bool(self.command) == bool(self.url):

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 
+from siteswitch.controller import hooks
 from siteswitch.operations import conflicts, lost_target, turns
 from siteswitch.operations.abort import abort
 from siteswitch.operations.audit import audit
@@ -31,11 +32,12 @@ async def perform(run: Run, observer: Observer, repairing: asyncio.Lock) -> Ende
             return Ended("refused", lost.problem, lost.fix)
         match order:
             case operations.Switch() if order.to != run.site.name:
+                await hooks.fire(run, ("resume",))
                 return lost_target.aborted(order.to)
             case operations.Switch():
-                return await switch(run, order, observer)
+                return await switch(run, order, observer, hooks.fire)
             case operations.Rehearse():
-                return await rehearse(run, order, observer)
+                return await rehearse(run, order, observer, hooks.fire)
             case operations.Failover():
                 return await failover(run, order, observer)
             case operations.Abort():

@@ -5,10 +5,12 @@ A hook learns of the operation as JSON. No shell is involved, so a title or a re
 
 import asyncio
 import contextlib
+import math
 import os
 import signal
 import tempfile
 from collections.abc import Awaitable, Callable
+from itertools import product
 
 import aiohttp
 import msgspec
@@ -22,6 +24,9 @@ from siteswitch.runtime import clock
 
 _KEPT_BYTES = 300
 _PIPE_BYTES = 1 << 20
+_Emergency = operations.Failover | operations.Abort
+_EMERGENCY_S = 60.0
+"""How long all its `before` hooks together may hold it up."""
 _MEND = "Mend the hook, then run the same command again."
 
 
@@ -31,10 +36,10 @@ async def around(run: Run, perform: Callable[[Run], Awaitable[Ended]]) -> Ended:
     if order.dry_run or run.operation.part_of:
         return await perform(run)
     if not run.operation.begun:
-        await _fire(run, ("before",), None)
+        await fire(run, ("before",), limit_s=_EMERGENCY_S if isinstance(order, _Emergency) else math.inf)
     failures = _failures(run, ("before",))
     # Nothing that is broken may stand in the way of an emergency.
-    if failures and not run.operation.begun and not isinstance(order, operations.Failover | operations.Abort):
+    if failures and not run.operation.begun and not isinstance(order, _Emergency):
         ending = Ended("refused", " ".join(failures), _MEND)
         failures = []
     else:
@@ -43,26 +48,33 @@ async def around(run: Run, perform: Callable[[Run], Awaitable[Ended]]) -> Ended:
     ending = await run.stand_by(ending)
     rehearsed = isinstance(order, operations.Rehearse)
     moments: tuple[Moment, ...] = ("after", "abort") if ending.outcome == "aborted" or rehearsed else ("after",)
-    await _fire(run, moments, ending)
-    failures += _failures(run, moments)
+    await fire(run, moments, ending)
+    failures += _failures(run, ("pause", "resume", *moments))
     if rehearsed and failures and ending.outcome == "done":
         ending = Ended("needs_attention", ending.happened, _MEND)
     return Ended(ending.outcome, " ".join([ending.happened, *failures]), ending.next_step)
 
 
-async def _fire(run: Run, moments: tuple[Moment, ...], ending: Ended | None) -> None:
-    """Run the hooks that are due, all at once. A takeover repeats only unended ones."""
-    operation = run.operation
+async def fire(run: Run, moments: tuple[Moment, ...], ending: Ended | None = None, limit_s: float = math.inf) -> bool:
+    """Run the hooks that are due, by their `order`, and return whether all succeeded. A takeover repeats only unended
+    ones. Once a failure has stopped the operation, the later hooks that would have prepared it are left out."""
+    operation, deadline = run.operation, clock.now() + limit_s
     operation.hooks = [result for result in operation.hooks if result.succeeded is not None]
     ended = {(result.name, result.when) for result in operation.hooks}
     type_ = type(operation.order).__struct_config__.tag
-    async with asyncio.TaskGroup() as group:
-        for name, hook in run.site.config.hooks.items():
-            for when in moments:
-                if when in hook.when and type_ in hook.operations and (name, when) not in ended:
+    hooks = {name: hook for name, hook in run.site.config.hooks.items() if type_ in hook.operations}
+    may_stop = moments in (("before",), ("pause",)) and not isinstance(operation.order, _Emergency)
+    for turn in sorted({hook.order for hook in hooks.values()}):
+        if may_stop and _failures(run, moments):
+            break
+        async with asyncio.TaskGroup() as group:
+            for (name, hook), when in product(hooks.items(), moments):
+                if hook.order == turn and when in hook.when and (name, when) not in ended:
                     operation.hooks.append(result := HookResult(name, when))
-                    group.create_task(_call(hook, _event(run, when, ending), result))
+                    timeout_s = min(hook.timeout_s, max(deadline - clock.now(), 0))
+                    group.create_task(_call(hook, _event(run, when, ending), result, timeout_s))
                     run.touch()
+    return not _failures(run, moments)
 
 
 def _failures(run: Run, moments: tuple[Moment, ...]) -> list[str]:
@@ -80,13 +92,13 @@ def _event(run: Run, when: Moment, ending: Ended | None) -> bytes:
     return msgspec.json.encode({"format": 1, **event, **outcome, "writer": writer, "epoch": epoch})
 
 
-async def _call(hook: Hook, event: bytes, result: HookResult) -> None:
+async def _call(hook: Hook, event: bytes, result: HookResult, timeout_s: float) -> None:
     started = clock.now()
     try:
-        async with asyncio.timeout(hook.timeout_s):
+        async with asyncio.timeout(timeout_s):
             ending = await (_post(hook.url.reveal(), event) if hook.url else _execute(hook.command, event))
     except TimeoutError:
-        ending = False, f"it did not end within {hook.timeout_s:g} s"
+        ending = False, f"it did not end within {round(timeout_s, 2):g} s"
     except aiohttp.ClientError as error:
         ending = False, type(error).__name__  # The message would quote the URL, which is often a secret.
     except (OSError, ValueError, ConfigError) as error:

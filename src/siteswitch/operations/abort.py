@@ -16,7 +16,7 @@ from siteswitch.runtime.tasks import together
 
 _ASK_S = 1.5
 _CHECKING_S = 90.0
-"""Longer than a switch's `before` hooks and its check take."""
+"""Longer than a switch's check takes."""
 
 Fate = Literal["ended", "fenced", "unknown"]
 
@@ -64,6 +64,7 @@ async def _unfinished_switches(run: Run) -> list[str]:
 async def _end(run: Run, id_: str) -> Fate:
     """The scribes remember that it was ended only while they run. So until it has been checked, they are told again."""
     deadline = clock.now() + _CHECKING_S
+    deadline += sum(hook.timeout_s for hook in run.site.config.hooks.values() if "before" in hook.when)
     while clock.now() < deadline:
         switch = await run.site.stores.casebook.operation(id_)
         if not switch:

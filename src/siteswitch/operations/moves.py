@@ -7,7 +7,7 @@ order still holds.
 
 import asyncio
 import contextlib
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from functools import partial
 
 from siteswitch.network.calls import NotDelivered, Unreachable
@@ -79,7 +79,12 @@ async def _steadiest(site: Site, scribes: list[str]) -> str:
     return scribes[0]
 
 
-async def follow(run: Run, call: Callable[[str, bool], Call[Progress]], patience_s: float) -> Progress | None:
+async def follow(
+    run: Run,
+    call: Callable[[str, bool], Call[Progress]],
+    patience_s: float,
+    at_gate: Callable[[], Awaitable[None]] | None = None,
+) -> Progress | None:
     """The move's end; or the last word of it, if the scribe falls silent or takes too long."""
     scribe, progress = await _choose_scribe(run), None
     started = heard_at = clock.now()
@@ -102,6 +107,9 @@ async def follow(run: Run, call: Callable[[str, bool], Call[Progress]], patience
         run.advance(0, progress.behind or None)
         if progress.outcome:
             break
+        if at_gate and progress.step == operations.HOLD:
+            await at_gate()
+            heard_at = clock.now()
         if progress.step == operations.OPEN and run.refresh().steps[-1].seconds > MAX_PAUSE_S / 2:
             break
     return progress

@@ -4,17 +4,19 @@ from functools import partial
 
 from siteswitch.operations import trial
 from siteswitch.operations.moves import MAX_PAUSE_S, follow
+from siteswitch.operations.pause import Fire
 from siteswitch.operations.run import Ended, Run, counted
 from siteswitch.operations.sample import compare_reads
 from siteswitch.operations.status import Observer
 from siteswitch.protocol import operations
 from siteswitch.protocol.journal import State
 from siteswitch.protocol.messages.moves import Practise
+from siteswitch.runtime import clock
 
 _NAMED = 3
 
 
-async def rehearse(run: Run, order: operations.Rehearse, observer: Observer) -> Ended:
+async def rehearse(run: Run, order: operations.Rehearse, observer: Observer, fire: Fire) -> Ended:
     site = run.site
     if run.resumed:
         return Ended("aborted", "The rehearsal's controller stopped.", "Run the same command again.")
@@ -25,6 +27,12 @@ async def rehearse(run: Run, order: operations.Rehearse, observer: Observer) -> 
     run.step("try each kind of write")
     warnings = await trial.before_switch(run, state, observer.survey)
     pause_s = await _drain(run, order, state)
+    began = clock.now()
+    held = await fire(run, ("pause",), limit_s=min(order.max_pause_s, MAX_PAUSE_S) / 2)
+    await fire(run, ("resume",))
+    if not held:
+        return Ended("aborted", "A switch would have been aborted.")
+    pause_s += clock.now() - began
     run.step("compare reads")
     compared, unlike = await compare_reads(site)
     run.advance(compared)

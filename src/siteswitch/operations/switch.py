@@ -1,18 +1,18 @@
 """A planned switch, as a controller runs it at the site that is to write: check, hand it to a scribe, and follow."""
 
 import asyncio
-from functools import partial
 
 from siteswitch.network.calls import Unreachable
 from siteswitch.operations import trial
 from siteswitch.operations.moves import MAX_PAUSE_S, await_scribe, expect_epoch, follow, start_over_if_unbegun
+from siteswitch.operations.pause import Fire, Pause
 from siteswitch.operations.run import Ended, Run, counted
 from siteswitch.operations.status import Observer
 from siteswitch.operations.turns import await_switch_here, wait_for_moves_away
 from siteswitch.protocol import cases, operations
 from siteswitch.protocol.journal import DURABLE, State, Store
 from siteswitch.protocol.messages.controllers import Sync
-from siteswitch.protocol.messages.moves import Inherit, Inquire, Progress
+from siteswitch.protocol.messages.moves import Inquire, Progress
 from siteswitch.protocol.moves import Checked
 from siteswitch.runtime import clock
 from siteswitch.runtime.retry import persist
@@ -21,7 +21,7 @@ _LEAST_ROUND_TRIPS = 4.5
 """See `_budget_s` in `scribe/handoff.py`."""
 
 
-async def switch(run: Run, order: operations.Switch, observer: Observer) -> Ended:
+async def switch(run: Run, order: operations.Switch, observer: Observer, fire: Fire) -> Ended:
     await start_over_if_unbegun(run)
     unattended_s = await run.unattended_s() if run.resumed else 0
     if not run.resumed and (ended := await _check(run, order, observer)):
@@ -32,9 +32,12 @@ async def switch(run: Run, order: operations.Switch, observer: Observer) -> Ende
         if not (run.resumed or run.operation.part_of):  # During a way back, writes are down.
             await observer.jobs.await_stop(run, run.site.peer_name)
         # The scribe drains, has the old site fenced, drains the rest and opens the new epoch: see `scribe/handoff.py`.
-        inherit = partial(Inherit, run.operation.id, order)
-        progress = await follow(run, inherit, order.drain_timeout_s + order.max_pause_s)
-        ended = await _how_it_ended(run, progress, checked)
+        pause = Pause(run, order, fire)
+        try:
+            progress = await follow(run, pause.call, order.drain_timeout_s + order.max_pause_s, pause.begin)
+            ended = await _how_it_ended(run, progress, checked)
+        finally:
+            await pause.end()
     if ended.outcome == "done" and not run.operation.part_of and (ending := await _as_the_first(run, observer)):
         return ending
     return await trial.after_switch(run, order, observer.survey, ended, unattended_s)

@@ -73,6 +73,7 @@ class Abort(Order, frozen=True):
 
 AnyOrder = Switch | Rehearse | Failover | Rejoin | Reconcile | Resolve | Audit | Abort
 CHECK, DRAIN, FENCE, DRAIN_THE_REST, OPEN = "check", "drain", "fence", "drain the rest", "open the new epoch"
+HOLD = "hold requests"
 """The steps that another process acts on."""
 TURN, STOP_JOBS = "wait for an earlier operation", "stop the jobs"
 PRELUDE = CHECK, TURN, STOP_JOBS
@@ -87,7 +88,7 @@ class Step(Struct):
     total: int | None = None
 
 
-Moment = Literal["before", "after", "abort"]
+Moment = Literal["before", "pause", "resume", "after", "abort"]
 
 
 class HookResult(Struct):

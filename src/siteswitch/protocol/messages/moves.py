@@ -25,6 +25,10 @@ class Progress(Struct):
         return self.steps[-1]
 
 
+Gate = Literal["open", "wait", "shut"]
+"""Whether a switch that has drained may fence. It waits while the operator's `pause` hooks have yet to end."""
+
+
 class Inherit(Call[Progress]):
     """Tells a standby's scribe to carry out a switch. Repeat it to follow the progress."""
 
@@ -33,6 +37,7 @@ class Inherit(Call[Progress]):
     seen_step: str = ""
     begun: bool = False
     """It may have begun already, so a scribe that has restarted must not begin it again."""
+    gate: Gate = "open"
 
 
 class Practise(Call[Progress]):

@@ -1,0 +1,39 @@
+"""The operator's `pause` and `resume` hooks, which hold requests from the end of a switch's drain until writes open."""
+
+from typing import Protocol
+
+from siteswitch.operations.run import Run
+from siteswitch.protocol.messages.moves import Gate, Inherit
+from siteswitch.protocol.operations import Moment, Switch
+from siteswitch.runtime import clock
+
+
+class Fire(Protocol):
+    async def __call__(self, run: Run, moments: tuple[Moment, ...], *, limit_s: float = ...) -> bool:
+        """Runs the hooks that are due. Returns whether all succeeded."""
+
+
+class Pause:
+    def __init__(self, run: Run, order: Switch, fire: Fire) -> None:
+        self._run, self._order, self._fire = run, order, fire
+        moments = {when for hook in run.site.config.hooks.values() if "switch" in hook.operations for when in hook.when}
+        self._hooked = bool(moments & {"pause", "resume"}) and not run.operation.part_of
+        self._gate: Gate = "wait" if self._hooked else "open"
+        self._began: float | None = None
+
+    def call(self, seen_step: str, begun: bool) -> Inherit:
+        return Inherit(self._run.operation.id, self._order, seen_step, begun, self._gate)
+
+    async def begin(self) -> None:
+        if self._began is None:
+            self._began = clock.now()
+            held = await self._fire(self._run, ("pause",), limit_s=self._order.max_pause_s / 2)
+            self._gate = "open" if held else "shut"
+
+    async def end(self) -> None:
+        """A controller that has taken over cannot know whether the first one held requests."""
+        operation = self._run.operation
+        if self._began is not None or (self._hooked and self._run.resumed):
+            await self._fire(self._run, ("resume",))
+        if self._began is not None:
+            operation.write_pause_seconds = max(operation.write_pause_seconds or 0, clock.now() - self._began)

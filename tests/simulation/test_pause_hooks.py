@@ -1,0 +1,98 @@
+"""Hooks run in their order, and those that hold requests are always followed by those that release them."""
+
+import asyncio
+import json
+from functools import partial
+
+import pytest
+from steps import until, write
+
+from siteswitch.config import Hook
+from siteswitch.controller import hooks
+from siteswitch.protocol.operations import Abort, Failover, Rehearse, Switch
+from siteswitch_lab.simulation.layout import Layout
+from siteswitch_lab.simulation.run import run_script
+
+
+def install(world, **named):
+    """Each hook's command is its name, how long it takes and how it ends. Returns the log of their beginnings."""
+    log = []
+
+    async def execute(command, event):
+        log.append((command[0], json.loads(event)["writer"]))
+        await asyncio.sleep(command[1])
+        return command[2], ""
+
+    hooks._execute = execute
+    world.events.tripwires["Yield"] = lambda: log.append("fence")
+    for name, (when, seconds, succeeds, order) in named.items():
+        types = ["switch", "failover", "rehearse"]
+        world.config.hooks[name] = Hook([when], types, [name, seconds, succeeds], timeout_s=600, order=order)
+    return log
+
+
+async def hold(world, clients, faults, operator):
+    log = install(world, release=("resume", 1, True, 0), second=("pause", 1, True, 2), first=("pause", 2, True, 1))
+    switch = await operator.order(Switch("west"))
+    world.config.hooks.clear()
+    assert log == [("first", "east"), ("second", "east"), "fence", ("release", "west")]
+    assert (switch.outcome, switch.write_pause_seconds) == ("done", pytest.approx(4.2, abs=0.3))
+
+
+async def fail_to_hold(how, world, clients, faults, operator):
+    first = "pause", 100 if how == "hangs" else 2, how != "fails", 0
+    log = install(world, first=first, second=("pause", 0, True, 1), release=("resume", 0, True, 0))
+    order = asyncio.create_task(operator.order(Switch("west", max_pause_s=10)))
+    await until(lambda: log)
+    if how == "is aborted":
+        assert (await operator.order(Abort())).outcome == "done"
+    elif how == "loses its site":
+        with faults.stopped("west"):
+            await until(lambda: ("release", "east") in log)
+    switch = await order
+    world.config.hooks.clear()
+    assert (switch.outcome, log[-1], "fence" in log) == ("aborted", ("release", "east"), False)
+    assert (("second", "east") in log) == (how == "is aborted")
+    assert how == "loses its site" or 1.9 < switch.write_pause_seconds < 10
+    await write(clients)
+
+
+@pytest.mark.parametrize("how", ["fails", "hangs", "is aborted", "loses its site"])
+def test_a_switch_that_does_not_fence_releases_the_requests(how):
+    assert run_script(partial(fail_to_hold, how), Layout()).offences == []
+
+
+async def lose_the_controller_while_holding(world, clients, faults, operator):
+    log = install(world, hold=("pause", 2, True, 0), release=("resume", 0, True, 0))
+    order = asyncio.create_task(operator.order(Switch("west")))
+    await until(lambda: log)
+    world.kill("west-controller-0")
+    world.start("west-controller-0")
+    assert ((await order).outcome, log[-2:]) == ("done", ["fence", ("release", "west")])
+    world.config.hooks.clear()
+
+
+async def take_long(world, clients, faults, operator):
+    install(world, warm=("before", 70, True, 0))
+    switch = await operator.order(Switch("west"), 200)
+    failover = await operator.order(Failover("east"), 200)
+    world.config.hooks.clear()
+    assert (switch.outcome, switch.hooks[0].succeeded) == ("done", True)
+    assert (failover.outcome, failover.hooks[0].detail) == ("done", "it did not end within 60 s")
+
+
+async def rehearse_a_failing_hook(world, clients, faults, operator):
+    outcomes = {"before": "refused", "pause": "aborted"}
+    for when in ("before", "pause", "resume", "after", "abort"):
+        install(world, broken=(when, 0, False, 0))
+        rehearsal = await operator.order(Rehearse("west"))
+        assert rehearsal.outcome == outcomes.get(when, "needs_attention")
+        assert f"The {when} hook broken failed" in rehearsal.reason
+    world.config.hooks["broken"].operations.remove("rehearse")
+    assert (await operator.order(Rehearse("west"))).outcome == "done"
+    world.config.hooks.clear()
+
+
+@pytest.mark.parametrize("script", [hold, lose_the_controller_while_holding, take_long, rehearse_a_failing_hook])
+def test_hooks(script):
+    assert run_script(script, Layout()).offences == []
