@@ -7,7 +7,7 @@ from playwright.sync_api import expect
 
 from siteswitch.operations.conflicts import Side, Sides
 from siteswitch.payload import Payload
-from siteswitch.protocol.cases import Finding
+from siteswitch.protocol.cases import Advice, CellStatus, Finding
 from siteswitch.protocol.operations import Audit, Failover, Operation, Rejoin, Step, Switch
 from siteswitch.protocol.versions import pack
 from siteswitch.stores.base import StoreError
@@ -449,3 +449,41 @@ def test_an_export_opens_in_a_spreadsheet_as_it_is(page, pair):
     heading, line = Path(download.value.path()).read_bytes().decode().splitlines()
     assert heading.startswith("\ufeffkind,")
     assert line.startswith('"page","Café","\'3-7",')
+
+
+def test_one_frozen_cell_of_forty_stands_out_with_its_fix_and_the_action_that_would_help(page, pair):
+    now, problem = pair.east.now, "east rows 27: It takes no write."
+    for name, site in now.sites.items():
+        own = [(f"rows {n}", f"blobs {n}", f"cache {n}", f"{name}-auditor-{n}") for n in range(40)]
+        site.cells = [CellStatus(n, True, [], 30 * n, dict.fromkeys(own[n], "ok")) for n in range(40)]
+        site.nodes = {f"{name}-relay-{n}": "ok" for n in range(20)}
+    east = now.sites["east"]
+    east.cells[27] = CellStatus(27, False, [problem], None, east.cells[27].nodes | {"rows 27": "failing"})
+    east.problems, east.fixes, now.writes = [problem], {problem: "Start it."}, "partial"
+    now.advice = Advice("failover", "west", "failover --to west", "Writes fail at east.")
+    sign_in(page, pair)
+    region = page.get_by_role("region", name="east")
+    for words in ("39 of 40 cells ready", "rows 27: failing", "Fix: Start it."):
+        expect(region).to_contain_text(words)
+    expect(region.get_by_label("Cell 27: not ready, lag unknown")).to_be_visible()
+    expect(region.get_by_label("Cell 39: ready, 1,170 keys behind")).to_be_visible()
+    expect(page.get_by_role("region", name="What would help")).to_contain_text("siteswitch failover --to west")
+    expect(page.locator("button.primary")).to_have_text("Fail over to west…")
+    assert region.locator(".cells").bounding_box()["height"] < 350
+    page.set_viewport_size({"width": 360, "height": 740})
+    assert page.evaluate("document.documentElement.scrollWidth") == 360
+
+    text = " ".join(pair.run("status", "--via", "east")[1].decode().split())
+    for words in (
+        "east 27 NO unknown rows 27: failing",
+        "35 more 35 of them",
+        "Fix: Start it.",
+        "Next: siteswitch fail",
+    ):
+        assert words in text
+
+
+def test_the_banner_names_a_kind_whose_every_write_fails(page, pair):
+    pair.east.now.writes, pair.east.now.failing_kinds = "partial", ["page"]
+    sign_in(page, pair)
+    expect(page.get_by_role("alert")).to_contain_text("Every page write fails at east")

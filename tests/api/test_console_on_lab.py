@@ -62,9 +62,20 @@ def test_the_console_says_which_writes_are_taken(lab_with_one_web, page):
     says("east writes")
     blobs = [node.name for node in lab.nodes("east", "blobs")]
     lab.kill(*blobs)
-    says("Some writes fail")
+    says("Every media write fails")
+    expect(page.get_by_role("region", name="What would help")).to_contain_text("switch --to west", timeout=60_000)
     takes_a_page("Without-files")
     lab.start(*blobs)
+    says("east writes")
+
+    databases = [node.name for node in lab.nodes("east", "rows")]
+    lab.pause(*databases)
+    east = page.get_by_role("region", name="east")
+    expect(east).to_contain_text("rows 0: failing", timeout=60_000)
+    expect(east).to_contain_text("Fix: Start it", timeout=60_000)
+    expect(page.get_by_role("region", name="What would help")).to_contain_text("failover --to west", timeout=60_000)
+    assert lab.run("switch", "--to", "west", "--dry-run")[0] == 3
+    lab.resume(*databases)
     says("east writes")
 
     lab.cut("east", "west")

@@ -8,3 +8,8 @@ def test_a_dead_shard_fails_only_its_own_cells_health(make_lab, operator_of):
         assert operator.http("east", path)[0] == 200
     operator.until(lambda: not operator.site("east")["ready"])
     assert all("rows 1" in problem for problem in operator.site("east")["problems"])
+
+    def cells():
+        return [(cell["ready"], cell["behind_keys"]) for cell in operator.site("east")["cells"]]
+
+    operator.until(lambda: cells() == [(True, 0), (False, None)])

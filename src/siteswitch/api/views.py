@@ -69,6 +69,8 @@ class Status(Struct):
     seen_from: str
     writes: cases.Writes | None
     carried_share: float | None
+    advice: cases.Advice | None
+    failing_kinds: list[str]
     unprotected_tables: list[str]
 
     @classmethod

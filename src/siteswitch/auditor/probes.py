@@ -15,8 +15,9 @@ from siteswitch.config import ConfigError
 from siteswitch.guard.trial import write_each_kind
 from siteswitch.protocol import readiness
 from siteswitch.protocol.cases import Problem
-from siteswitch.protocol.journal import State
+from siteswitch.protocol.journal import State, Store
 from siteswitch.protocol.messages.readiness import Depth, Probe, Probed
+from siteswitch.protocol.versions import Version
 from siteswitch.replication.trust import watch
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.latest import Latest
@@ -48,6 +49,7 @@ class Prober:
         self._bare: dict[str, Latest[list[str] | None]] = {
             n: Latest(site.tasks, partial(self._unprotected, p)) for n, p in self._parts.items()
         }
+        self._marks: dict[str, dict[Store, Version]] = {name: {} for name in self._parts}
         self._numbers = itertools.count()
 
     async def handle(self, call: Probe) -> dict[str, Probed]:
@@ -82,7 +84,7 @@ class Prober:
         if tried is None or reviewed is None:
             return Probed(tried) if tried else None
         unprotected = bare.fresh() if depth == "check" and not tried else bare.get(TRIAL_S)
-        probed = Probed(tried + reviewed, unprotected=await unprotected)
+        probed = Probed(tried + reviewed, unprotected=await unprotected, marks={} if tried else self._marks[part.name])
         if depth == "check" and part.store == "rows" and not any(found.severity == "outage" for found in tried):
             try:
                 probed.shape = await self._stores.rows[part.indexes[0]].shape()
@@ -115,6 +117,7 @@ class Prober:
             cell, start = self._stores.cells[part.indexes[0]], self._site.journal.tip.start
             for store, trust in (await watch.look(self._site, cell, _FIRST_S)).items():
                 found.extend(readiness.of_trust(f"{self._of} cell {cell.index}", store, trust, start))
+                self._marks[part.name][store] = trust.through or 0
             if not any(each.severity == "outage" for each in found):
                 await try_read(self._stores, part, state.sites[self._of])
             if cell.index == 0 and (flaw := await self._stores.flaw()):

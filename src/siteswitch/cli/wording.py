@@ -9,7 +9,7 @@ from textwrap import fill, indent
 from siteswitch import escaping
 from siteswitch.cli.outcome import Json
 
-_PROBLEMS_SHOWN = 5
+_PROBLEMS_SHOWN = _CELLS_SHOWN = 5
 
 
 def count(value: int | None) -> str:
@@ -140,7 +140,25 @@ def status(status: Json) -> str:
             stores.append((*label, store, count(lag.get("behind_keys")), duration(lag.get("behind_seconds"))))
             label = "", ""
     notes = "\n".join(line for name, site in status["sites"].items() for line in _readiness(name, site))
-    return f"{table(summary)}\n\n{table(stores)}\n\n{notes}".strip()
+    advice = status.get("advice") and f"{status['advice']['why']}\n  Next: siteswitch {status['advice']['command']}"
+    return "\n\n".join(filter(None, [table(summary), table(stores), _cells(status["sites"]), notes, advice]))
+
+
+def _cells(sites: Json) -> str:
+    """Of many cells, only those that are unwell or trail most."""
+    rows = []
+    for name, site in sites.items():
+        cells = sorted(site.get("cells", ()), key=lambda c: (not _unwell(c), c["ready"], -(c["behind_keys"] or 0)))
+        for cell in cells[:_CELLS_SHOWN] if len(cells) > 1 else ():
+            ready = "yes" if cell["ready"] else "NO"
+            rows.append((name, str(cell["cell"]), ready, count(cell["behind_keys"]), _unwell(cell) or "all ok"))
+        if rest := cells[_CELLS_SHOWN:]:
+            rows.append((name, f"{len(rest):,} more", f"{sum(cell['ready'] for cell in rest):,} of them", "", ""))
+    return table([("SITE", "CELL", "READY", "KEYS BEHIND", "NODES"), *rows]) if rows else ""
+
+
+def _unwell(cell: Json) -> str:
+    return ", ".join(f"{node}: {state}" for node, state in cell["nodes"].items() if state != "ok")
 
 
 def _readiness(name: str, site: Json) -> Iterator[str]:
@@ -150,8 +168,11 @@ def _readiness(name: str, site: Json) -> Iterator[str]:
         yield f"{name} runs {sum(jobs.values()):,} of its {_plural(len(jobs), 'job')}."
     if "ready" in site:
         yield f"{name} is {'ready.' if site['ready'] else 'not ready:'}"
-        yield from (f"  {problem}" for problem in site["problems"][:_PROBLEMS_SHOWN])
-        yield from (f"  Warning: {warning}" for warning in site["warnings"][:_PROBLEMS_SHOWN])
+        for label, sentences in (("", site["problems"]), ("Warning: ", site["warnings"])):
+            for sentence in sentences[:_PROBLEMS_SHOWN]:
+                yield f"  {label}{sentence}"
+                if fix := site["fixes"].get(sentence):
+                    yield f"    Fix: {fix}"
         if max(len(site["problems"]), len(site["warnings"])) > _PROBLEMS_SHOWN:
             yield "  `check` lists more."
 

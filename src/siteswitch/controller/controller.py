@@ -22,6 +22,7 @@ from siteswitch.operations.status import Observer
 from siteswitch.operations.survey import Survey
 from siteswitch.operations.verify import as_it_stands, verify_failovers
 from siteswitch.protocol import cases, operations, readiness
+from siteswitch.protocol.advice import advise
 from siteswitch.protocol.cases import Finding, FindingState, Lagging, Problem, Status
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.messages import Call
@@ -252,6 +253,7 @@ class Controller:
                 async with asyncio.timeout(0.2):
                     latest = await self.watch(status.operation.id, 0, 0)
                     status.operation = latest if latest and latest.outcome is None else None
+        status.advice = advise(status)
         return status
 
     async def _catch_up(self) -> None:

@@ -7,12 +7,14 @@ no search of a store. A lag that cannot be known is None, never zero.
 import asyncio
 import contextlib
 from array import array
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable
 from functools import cache, partial
+from itertools import chain
 
 from msgspec.structs import replace
 
+from siteswitch.operations.cells import Cells
 from siteswitch.operations.colleagues import Colleagues
 from siteswitch.operations.jobs import Jobs
 from siteswitch.operations.peer import why_stuck
@@ -24,7 +26,7 @@ from siteswitch.protocol.journal import DURABLE, STORES, Carriage, Intent, Lane,
 from siteswitch.protocol.ledger import Batch, Ledger
 from siteswitch.protocol.messages.transfers import Copied, Left
 from siteswitch.protocol.operations import Operation
-from siteswitch.protocol.readiness import Verdict, sentences, writes_afar, writes_at
+from siteswitch.protocol.readiness import Verdict, sentences, with_fixes, writes_afar, writes_at
 from siteswitch.protocol.tips import newest, voting
 from siteswitch.protocol.transactions import rows_of
 from siteswitch.protocol.versions import Version, sequence_of
@@ -35,6 +37,7 @@ from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import repeat
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
+from siteswitch.stores.sharded import Stores
 
 _WRITES_KEPT = 200_000
 _MOST_UNREAD = 20_000
@@ -50,17 +53,21 @@ def _writes_of(batch: Batch, delivered: Version) -> list[Intent]:
     return [replace(i, carriage=Carriage.BARE) if i.version <= delivered else i for i in batch.committed] + rows
 
 
-def _hash(intent: Intent) -> int:
+def _hash(stores: Stores, intent: Intent) -> int:
     """It is odd for a write whose data is in the journal. The standby may trail by that, but no failover loses it,
-    unless the writer is alone with the journal."""
-    return hash(intent.key) & ~1 | (intent.carriage >= Carriage.CARRIED)
+    unless the writer is alone with the journal. Half of it, divided by the number of cells, leaves the key's cell."""
+    cells = len(stores.cells)
+    half = (hash(intent.key) >> 2) // cells * cells + stores.shard_index(intent.key)
+    return half << 1 | (intent.carriage >= Carriage.CARRIED)
 
 
 class _Backlog:
     """One store's keys above its mark. Past a limit the oldest are only counted, so a key may count twice."""
 
-    def __init__(self, store: Store) -> None:
-        self._store = store
+    def __init__(self, store: Store, stores: Stores, since: Version) -> None:
+        self._since = since
+        """It is given every write above this."""
+        self._store, self._hash = store, partial(_hash, stores)
         self._versions, self._hashes = array("q"), array("q")
         """Of its writes, oldest first. Keeping the keys themselves would take ten times the memory."""
         self._batches: deque[tuple[Version, int]] = deque()
@@ -75,7 +82,7 @@ class _Backlog:
     def add(self, intents: list[Intent], elapsed_ms: int) -> None:
         if intents := sorted((i for i in intents if i.version > self.mark), key=lambda i: i.version):
             self._versions.extend(intent.version for intent in intents)
-            self._hashes.extend(map(_hash, intents))
+            self._hashes.extend(map(self._hash, intents))
             if len(self._batches) > 100 and elapsed_ms - self._batches[-1][1] < 1000:
                 elapsed_ms = self._batches.pop()[1]
             self._batches.append((intents[-1].version, elapsed_ms))
@@ -99,7 +106,18 @@ class _Backlog:
         return sum(keys if carried_too else bare for _, keys, bare in self._spilled)
 
     def keys(self, latest: list[Intent]) -> set[int]:
-        return {_hash(i) for i in latest if i.version > self.mark and _concerns(i, self._store)}.union(self._hashes)
+        return {self._hash(i) for i in latest if i.version > self.mark and _concerns(i, self._store)}.union(
+            self._hashes
+        )
+
+    def keys_above(self, marks: list[Version], latest: list[Intent]) -> set[int]:
+        """Those above their own cell's mark."""
+        recent = ((i.version, self._hash(i)) for i in latest if _concerns(i, self._store))
+        writes, cells = chain(zip(self._versions, self._hashes, strict=True), recent), len(marks)
+        return {key >> 1 for version, key in writes if version > marks[(key >> 1) % cells]}
+
+    def knows_keys_above(self, mark: Version) -> bool:
+        return self._since <= mark and all(newest <= mark for newest, _, _ in self._spilled)
 
     def lag(self, keys: set[int], now_ms: float) -> StoreLag:
         behind = len({key | 1 for key in keys}) + self.spilled()
@@ -116,6 +134,7 @@ def _concerns(intent: Intent, store: Store) -> bool:
 def _judged(status: SiteStatus, verdict: Verdict) -> SiteStatus:
     status.ready, status.takes_writes = verdict.ready, status.state == "writer" and verdict.takes_writes
     status.problems, status.warnings = sentences(verdict.problems), sentences(verdict.warnings)
+    status.fixes = with_fixes(verdict.problems) | with_fixes(verdict.warnings)
     if status.state == "writer" and not status.takes_writes:
         status.note = status.note or status.problems[0]
     return status
@@ -125,6 +144,7 @@ class Observer:
     def __init__(self, site: Site, colleagues: Colleagues, survey: Survey) -> None:
         self._site, self._journal, self._colleagues, self.survey = site, site.journal, colleagues, survey
         self.jobs = Jobs()
+        self._cells = {name: Cells(site, name) for name in site.config.sites}
         self._backlogs: dict[str, dict[Store, _Backlog]] = {}
         self._ledger = Ledger(0)
         self._flaws: dict[str, str] = {}
@@ -203,7 +223,9 @@ class Observer:
         sites, start = self._site.config.sites, self._journal.tip.start
         marks = [mark for site in sites for store in STORES if (mark := self._marks(site).get(store, 0)) >= start]
         self._ledger = Ledger(min(marks, default=start))
-        self._backlogs = {site: {store: _Backlog(store) for store in STORES} for site in sites}
+        self._backlogs = {
+            site: {store: _Backlog(store, self._site.stores, self._ledger.read) for store in STORES} for site in sites
+        }
         async for batch in self._journal.follow(self._ledger, pace_s=0.1):
             if not self._prune():
                 return
@@ -261,10 +283,16 @@ class Observer:
             status.carried_share = round(sum(carried for _, carried in recent) / sum(puts for puts, _ in recent), 4)
         keys = None if latest is None else cache(lambda name, store: self._backlogs[name][store].keys(latest))
         status.sites = {name: _judged(self._site_status(name, state, keys), verdicts[name]) for name in verdicts}
+        for name, of_site in status.sites.items():
+            behind = self._behind_by_cell(name, of_site, latest)
+            self._cells[name].describe(of_site, verdicts[name], self.survey.silent(), behind)
         if status.sites[state.writer].state == "unreachable":
             status.writes = writes_afar(state, journal.places, journal.tips)
         else:
-            status.writes = writes_at(state.writer, verdicts[state.writer], len(site.stores.cells))
+            fails = partial(self._cells[state.writer].all_fail, verdicts[state.writer])
+            status.failing_kinds = [name for name, kind in site.config.kinds.items() if fails(kind.body)]
+            every_kind = 0 < len(status.failing_kinds) == len(site.config.kinds) and not site.config.adopt.tables
+            status.writes = writes_at(verdicts[state.writer], all_fail=every_kind or fails(None))
         standby = site.config.peer_of(state.writer)
         if (
             keys
@@ -276,6 +304,21 @@ class Observer:
                 self._backlogs[standby][store].spilled(carried_too=state.alone) for store in DURABLE
             )
         return status
+
+    def _behind_by_cell(self, name: str, site: SiteStatus, latest: list[Intent] | None) -> list[int | None]:
+        """The site's marks are its lowest cell's, and stand still with any. So each cell is measured by its own."""
+        cells = range(len(self._site.stores.cells))
+        if latest is None or site.state in ("unreachable", "fenced") or self._flaws.get(name):
+            return [None for _ in cells]
+        probed, keys, unknown = self.survey.marks(name), set[int](), set[int]()
+        for store in (store for store in DURABLE if store == "rows" or store in self._site.stores.bodies):
+            backlog, own = self._backlogs[name][store], [probed.get(cell, {}).get(store, 0) for cell in cells]
+            marks = [max(mark, backlog.mark) for mark in own]
+            keys |= backlog.keys_above(marks, latest)
+            unknown.update(cell for cell in cells if not own[cell] and site.stores[store].behind_keys is None)
+            unknown.update(cell for cell in cells if not backlog.knows_keys_above(marks[cell]))
+        counts = Counter(key % len(cells) for key in keys)
+        return [None if cell in unknown else counts[cell] for cell in cells]
 
     def _is_running(self, operation: Operation) -> bool:
         return operation.outcome is None and self._colleagues.reachable(site_running(self._site, operation))

@@ -17,9 +17,10 @@ from siteswitch.network.calls import Unreachable
 from siteswitch.operations.backups import lost_journal
 from siteswitch.protocol import readiness
 from siteswitch.protocol.cases import Problem
-from siteswitch.protocol.journal import State
+from siteswitch.protocol.journal import State, Store
 from siteswitch.protocol.messages.readiness import Depth, Guards, Probe, Probed, Process
 from siteswitch.protocol.readiness import Verdict
+from siteswitch.protocol.versions import Version
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.latest import Latest
 from siteswitch.runtime.retry import repeat
@@ -43,6 +44,8 @@ class Answers:
     problems: list[Problem] = field(default_factory=list)
     shapes: dict[str, dict[str, str]] = field(default_factory=dict)
     guards: list[Process] = field(default_factory=list)
+    marks: dict[int, dict[Store, Version]] = field(default_factory=dict)
+    """By cell."""
 
 
 class Survey:
@@ -139,6 +142,10 @@ class Survey:
         distinct = {(problem.where, problem.problem): problem for problem in _without_flaws(found, tables)}
         return list(distinct.values()), self.processes() + [guard for answers in sites for guard in answers.guards]
 
+    def marks(self, of: str) -> dict[int, dict[Store, Version]]:
+        """Each cell's, as of the last seconds."""
+        return (self._answers[of].value or Answers()).marks
+
     def processes(self) -> list[Process]:
         return [latest.value for latest in self._nodes.values() if isinstance(latest.value, Process)]
 
@@ -199,6 +206,7 @@ class Survey:
         probed, (problems, guards) = await asyncio.gather(self._probe(of, parts, depth), self._guards(of, depth))
         answers = Answers([found for each in probed.values() for found in each.problems], {}, guards)
         answers.shapes = {name: each.shape for name, each in probed.items()}
+        answers.marks = {p.indexes[0]: probed[p.name].marks for p in parts if p.store == "rows" and p.name in probed}
         self._unprotected |= {(of, n): each.unprotected for n, each in probed.items() if each.unprotected is not None}
         if missing := [part.name for part in parts if part.name not in probed]:
             why = "it is slow to answer" if self._probers(of) else f"no auditor or controller at {of} answers"

@@ -153,11 +153,20 @@ async def _state_or_refuse(run: Run, order: operations.Switch) -> State:
     return state
 
 
+def _expect_fence(run: Run, writer: cases.SiteStatus) -> None:
+    """A database that only refuses writes can still be fenced, and goes on reporting its watermarks."""
+    if writer.stores["rows"].behind_keys is None and (failing := writer.failing_databases):
+        why = f"A switch would abort: {run.site.peer_name} could not fence {failing[0]}, which does not answer."
+        raise Ended("refused", why, f"Mend that, or run `failover --to {run.site.name}`.")
+
+
 async def _predict_pause(run: Run, order: operations.Switch, observer: Observer) -> Ended:
     async def known_lags() -> dict[Store, cases.StoreLag]:
-        stores = (await observer.status()).sites[order.to].stores
+        sites = (await observer.status()).sites
+        stores = sites[order.to].stores
         if any(stores[store].behind_keys is None for store in DURABLE):
             raise Unreachable(f"How far {order.to} trails is not known.")
+        _expect_fence(run, sites[run.site.peer_name])
         return {store: stores[store] for store in DURABLE}
 
     try:

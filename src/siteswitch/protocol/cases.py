@@ -80,6 +80,19 @@ class StoreLag(Struct):
     """How long that takes at the rate of the last seconds."""
 
 
+NodeState = Literal["ok", "warning", "unknown", "failing"]
+
+
+class CellStatus(Struct):
+    cell: int
+    ready: bool
+    problems: list[str]
+    """Its own, and those of the whole site."""
+    behind_keys: int | None
+    nodes: dict[str, NodeState] = field(default_factory=dict)
+    """Its own stores and auditors."""
+
+
 class SiteStatus(Struct):
     state: Literal["writer", "standby", "fenced", "rejoining", "unreachable"]
     stores: dict[Store, StoreLag]
@@ -92,12 +105,30 @@ class SiteStatus(Struct):
     """Why it is not ready, in sentences."""
     warnings: list[str] = field(default_factory=list)
     """What else is wrong there, such as a dead node that others stand in for."""
+    fixes: dict[str, str] = field(default_factory=dict)
+    """For each sentence of `problems` and `warnings`."""
+    cells: list[CellStatus] = field(default_factory=list)
+    nodes: dict[str, NodeState] = field(default_factory=dict)
+    """Those that serve every cell."""
     jobs: dict[str, bool] = field(default_factory=dict)
     """Each `siteswitch run` there, and whether its job is running."""
+
+    @property
+    def failing_databases(self) -> list[str]:
+        return [name for cell in self.cells if cell.nodes[name := f"rows {cell.cell}"] == "failing"]
 
 
 Writes = Literal["up", "partial", "down", "unseen"]
 """Whether the writer takes all writes, some or none. It is `unseen` if it does not answer, but the journal hears it."""
+
+
+class Advice(Struct):
+    """The one action that would help most. An operator decides."""
+
+    action: Literal["failover", "switch", "rejoin", "reconcile"]
+    site: str | None
+    command: str
+    why: str
 
 
 class Status(Struct):
@@ -114,6 +145,9 @@ class Status(Struct):
     """Nothing copies their rows, and `at_risk_keys` does not count them."""
     carried_share: float | None = None
     """Of the puts of the last ten seconds, those whose data was safe in the journal. None if there were none."""
+    advice: Advice | None = None
+    failing_kinds: list[str] = field(default_factory=list)
+    """Those of which the writer takes no put at all."""
 
 
 class LaggingWrite(Struct, gc=False):

@@ -23,6 +23,7 @@ from siteswitch.protocol.versions import Version
 Use = Literal["read", "write"]
 CONFIGURATION = "configuration"
 """The `where` of the problems that end once every process has been restarted with the same file."""
+UNCHECKED = "It has not been checked"
 NO_SCRIBE_S = 2.0
 
 _NO_LEASE_S = 4.0
@@ -62,12 +63,9 @@ def verdict(found: Iterable[Problem], *, writer: bool) -> Verdict:
     )
 
 
-def writes_at(site: str, judged: Verdict, shards: int) -> Writes:
+def writes_at(judged: Verdict, *, all_fail: bool) -> Writes:
     """For a writer that answers. A dead body store, or some of several shards, stops only the writes that need it."""
-    failed = {problem.where for problem in judged.problems if problem.severity == "outage"}
-    if failed & {site, f"{site} guards"} or failed >= {f"{site} rows {shard}" for shard in range(shards)}:
-        return "down"
-    return "partial" if failed else "up"
+    return "down" if all_fail else "up" if judged.takes_writes else "partial"
 
 
 def writes_afar(state: State, places: quorum.Places, tips: Tips) -> Writes | None:
@@ -88,17 +86,21 @@ def failing(by_cell: Mapping[int, Sequence[Problem]], *, own: bool) -> list[Prob
 
 
 def sentences(problems: Iterable[Problem]) -> list[str]:
+    return list(with_fixes(problems))
+
+
+def with_fixes(problems: Iterable[Problem]) -> dict[str, str]:
     """Many that differ only in their numbers, as those of a site's shards may, become one. `check` lists each."""
     alike: dict[str, list[Problem]] = defaultdict(list)
     for problem in problems:
         alike[re.sub(r"[0-9]+", "", f"{problem.where}: {problem.problem}")].append(problem)
-    lines = []
+    lines: dict[str, str] = {}
     for first, *others in alike.values():
         if len(others) < _NAMED:
-            lines += [f"{problem.where}: {problem.problem}" for problem in (first, *others)]
+            lines |= {f"{problem.where}: {problem.problem}": problem.fix for problem in (first, *others)}
         else:
             named = f"{others[0].where}, {others[1].where} and {len(others) - 2:,} more"
-            lines.append(f"{first.where}: {first.problem} The same goes for {named}.")
+            lines[f"{first.where}: {first.problem} The same goes for {named}."] = first.fix
     return lines
 
 
@@ -108,7 +110,7 @@ def summary(problems: Sequence[Problem]) -> str:
 
 
 def unchecked(where: str, why: str) -> Problem:
-    return Problem(where, f"It has not been checked: {why}.", "Run `check`.", "degraded")
+    return Problem(where, f"{UNCHECKED}: {why}.", "Run `check`.", "degraded")
 
 
 def of_nodes(site: str, roles: Mapping[str, str], silent: Mapping[str, str]) -> Iterator[Problem]:

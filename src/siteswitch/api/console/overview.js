@@ -1,5 +1,6 @@
 // Both sites at a glance, and the buttons that move the writer.
 
+import { cellGrid } from "./cells.js";
 import { badge, count, duration, h, notice, plural, put, redraw } from "./dom.js";
 import { progress } from "./operation.js";
 import { orderButton } from "./orders.js";
@@ -45,42 +46,49 @@ function buttons(session, status, site) {
   if (state === "writer" || state === "unreachable") return [];
   if (site === status.writer) return orderButton("alone", site, silent);
   if (state !== "standby") return orderButton("rejoin", site);
-  // A switch needs the old writer. A failover strands writes, so it leads only when they are known to be down.
+  // A switch needs the old writer. A failover strands writes, so it leads only when a switch could not mend them.
   const { tone } = aboutWrites(status);
-  if (tone === "bad") return [orderButton("failover", site, silent, "primary"), orderButton("switch", site, [], "plain")];
+  if (status.advice ? status.advice.action === "failover" : tone === "bad") return [orderButton("failover", site, silent, "primary"), orderButton("switch", site, [], "plain")];
   return [orderButton("switch", site, [], status.sites[status.writer].state === "unreachable" ? "plain" : "primary"), orderButton("rehearse", site), orderButton("failover", site, silent)];
 }
 
 function siteCard(session, site) {
-  const [head, stores, actions] = [h("div"), h("div.stores"), h("div.actions")];
-  const element = h("section.card.site", { "aria-label": site }, head, stores, actions);
+  const [head, stores, cells, actions] = [h("div"), h("div.stores"), h("div"), h("div.actions")];
+  const element = h("section.card.site", { "aria-label": site }, head, stores, cells, actions);
   function update(status) {
-    const { state = "unknown", note, problems = [], warnings = [], stores: lags = {} } = status?.sites[site] ?? {};
+    const { state = "unknown", note, problems = [], warnings = [], fixes = {}, stores: lags = {} } = status?.sites[site] ?? {};
     const rest = [...problems.slice(SHOWN), ...warnings.slice(SHOWN)];
+    const withFix = (line) => [line, fixes[line] && h("span.fix", `Fix: ${fixes[line]}`), " "];
     element.dataset.state = state;
     redraw(head, [state, note, problems, warnings], () => [
       h("div.heading", h("h2", site), badge(state)),
-      problems.length > 0 ? notice("warn", `Not ready. ${problems.slice(0, SHOWN).join(" ")}`) : note && h("p.quiet", note),
-      warnings.slice(0, SHOWN).map((warning) => h("p.quiet", warning)),
+      problems.length > 0 ? notice("warn", ["Not ready. ", problems.slice(0, SHOWN).map(withFix)]) : note && h("p.quiet", note),
+      warnings.slice(0, SHOWN).map((warning) => h("p.quiet", withFix(warning))),
       rest.length > 0 && h("details", { open: Boolean(head.querySelector("details[open]")), "data-id": "rest" },
-        h("summary", `${count(rest.length)} more`), rest.map((line) => h("p.quiet", line)))]);
+        h("summary", `${count(rest.length)} more`), rest.map((line) => h("p.quiet", withFix(line))))]);
     put(stores, Object.entries(lags).map(([store, lag]) => storeRow(site, store, lag)));
-    redraw(actions, [state, status?.writer, status?.places_answering, status && aboutWrites(status).title], () => buttons(session, status, site));
+    const shown = status?.sites[site];
+    redraw(cells, [shown?.cells, shown?.nodes, shown?.jobs], () => cellGrid(shown));
+    redraw(actions, [state, status?.advice, status?.writer, status?.places_answering, status && aboutWrites(status).title], () => buttons(session, status, site));
   }
   return { element, update };
 }
 
 export function overview(session) {
   const [summary, steps, abort] = [h("div.tiles"), h("div"), h("div.actions")];
+  const advice = h("section.card.advice", { hidden: true, "aria-label": "What would help" });
   const running = h("section.card.running", { hidden: true, "aria-label": "Running operation" }, steps, abort);
   const sites = session.sites.map((site) => siteCard(session, site));
   function update(status) {
     put(summary, tiles(session, status));
+    advice.hidden = !status?.advice;
+    redraw(advice, status?.advice, () => status?.advice &&
+      [h("h2", "What would help"), h("p", status.advice.why), h("code", `siteswitch ${status.advice.command}`)]);
     running.hidden = !status?.operation;
     put(steps, status?.operation && progress(status.operation));
     const abortable = session.mayAct && status?.operation?.type === "switch";
     redraw(abort, abortable, () => abortable && orderButton("abort"));
     for (const site of sites) site.update(status);
   }
-  return { element: [summary, running, h("div.sites", sites.map((site) => site.element))], update, showsUnknown: true };
+  return { element: [summary, advice, running, h("div.sites", sites.map((site) => site.element))], update, showsUnknown: true };
 }

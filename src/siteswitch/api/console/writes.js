@@ -4,11 +4,15 @@
 export const latest = { status: null };
 
 /** A banner's tone and sentence, and the tab's title. There is no sentence while all is well or a switch pauses writes. */
-export function aboutWrites({ writer, writes, sites, operation, seen_from: here }) {
+export function aboutWrites({ writer, writes, sites, operation, seen_from: here, failing_kinds: kinds }) {
   if (!writer) return { tone: "bad", text: "It is not known whether any site takes writes.", title: "Writer unknown" };
   const { state, note } = sites[writer];
   const why = note ? `: ${note.replace(/\.$/, "")}.` : ".";
   if (writes === "up" || (operation?.type === "switch" && state === "writer")) return { title: `${writer} writes` };
+  if (writes === "partial" && kinds.length > 0) {
+    const which = `Every ${kinds.join(" and ")} write fails`;
+    return { tone: "warn", text: `${which} at ${writer}${why}`, title: which };
+  }
   if (writes === "partial") return { tone: "warn", text: `Some writes fail at ${writer}, and it takes the others${why}`, title: "Some writes fail" };
   if (writes === "down") {
     const text = state === "unreachable" ? `Writes are down: ${writer} does not answer, and the journal has not heard from it.` : `Writes are down at ${writer}${why}`;

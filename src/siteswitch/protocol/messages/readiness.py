@@ -5,8 +5,10 @@ from typing import Literal
 from msgspec import Struct
 
 from siteswitch.protocol.cases import Problem
+from siteswitch.protocol.journal import Store
 from siteswitch.protocol.layouts import Layout
 from siteswitch.protocol.messages import Call
+from siteswitch.protocol.versions import Version
 
 
 class Process(Struct):
@@ -64,6 +66,8 @@ class Probed(Struct):
     """Of a database, for `check`."""
     unprotected: list[str] | None = None
     """A database's tables that nothing copies, once they are known."""
+    marks: dict[Store, Version] = {}
+    """Those of a database's cell, if it passed its last trial."""
 
 
 Depth = Literal["routine", "switch", "check", "write"]
