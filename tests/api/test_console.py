@@ -2,9 +2,10 @@ import asyncio
 from pathlib import Path
 
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 from playwright.sync_api import expect
 
+from siteswitch.cli import wording
 from siteswitch.operations.conflicts import Side, Sides
 from siteswitch.payload import Payload
 from siteswitch.protocol.cases import Advice, CellStatus, Finding
@@ -487,3 +488,62 @@ def test_the_banner_names_a_kind_whose_every_write_fails(page, pair):
     pair.east.now.writes, pair.east.now.failing_kinds = "partial", ["page"]
     sign_in(page, pair)
     expect(page.get_by_role("alert")).to_contain_text("Every page write fails at east")
+
+
+def test_a_lag_does_not_turn_the_switch_button_off(page, pair):
+    scripted, pair.east.outcome = pair.east.watch, "refused"
+
+    async def watch(*arguments):
+        operation = await scripted(*arguments)
+        operation.steps[-1].waiting_for = "west's blobs"
+        return operation
+
+    pair.east.watch = watch
+    sign_in(page, pair)
+    page.get_by_role("button", name="Switch to west").click()
+    dialog = page.get_by_role("dialog")
+    expect(dialog).to_contain_text("The script says refused.", timeout=30_000)
+    dialog.get_by_label("Type west").fill("west")
+    expect(dialog.get_by_role("button", name="Switch to west")).to_be_enabled()
+
+
+def test_a_step_names_what_it_waits_for(page, pair):
+    step = Step("catch up", 40, 50, 100, "west's rows", advanced_at=10)
+    pair.east.now.operation = Operation("r1", Rejoin(site="west"), "oncall", 0, steps=[step])
+    sign_in(page, pair)
+    expect(page.get_by_role("region", name="Running operation")).to_contain_text("waiting for west's rows")
+    assert "50 of 100, no progress for 30 s, waiting for west's rows" in wording.step(asdict(step), running=True)
+
+
+def test_once_the_old_site_is_back_the_rejoin_comes_first_and_giving_up_last(page, pair):
+    pair.east.lose(["Lost"])
+    pair.east.now.open_findings, pair.east.now.sites["west"].state = 1, "fenced"
+    open_screen(page, pair, "Report")
+    buttons = ["Rejoin west…", "Reconcile…", "Audit…", "Give up on west…"]
+    expect(page.locator("main > .actions button")).to_have_text(buttons, timeout=30_000)
+
+
+def test_a_loss_is_not_shown_in_green(page, pair):
+    pair.east.lose(["Lost"])
+    pair.east.operations["f1"].counts, pair.east.operations["f1"].reason = {"lost": 1}, "One key is lost."
+    open_screen(page, pair, "History")
+    expect(page.get_by_text("One key is lost.")).to_have_class("notice warn", timeout=30_000)
+
+
+@pytest.mark.parametrize(
+    ("screen", "call"), [("Report", "findings"), ("Conflicts", "findings"), ("History", "history")]
+)
+def test_a_slow_screen_says_that_it_is_loading(page, pair, screen, call):
+    pair.east.lose(["Lost"])
+    quick, released = getattr(pair.east, call), []
+
+    async def slow(*arguments, **options):
+        while not released:
+            await asyncio.sleep(0.02)
+        return await quick(*arguments, **options)
+
+    setattr(pair.east, call, slow)
+    open_screen(page, pair, screen)
+    expect(page.get_by_role("main")).to_contain_text("Loading…", timeout=25_000)
+    released.append(True)
+    expect(page.get_by_role("main")).not_to_contain_text("Loading…", timeout=30_000)

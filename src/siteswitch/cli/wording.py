@@ -10,6 +10,7 @@ from siteswitch import escaping
 from siteswitch.cli.outcome import Json
 
 _PROBLEMS_SHOWN = _CELLS_SHOWN = 5
+_STALLED_S = 5
 
 
 def count(value: int | None) -> str:
@@ -54,7 +55,12 @@ def step(step: Json, running: bool = False) -> str:
     elif total and running:
         line += f": {total:,} to go"
     if running and total and 0 < done < total:
-        line += f", about {duration(step['seconds'] * (total - done) / done)} left"
+        if (still_s := step["seconds"] - step["advanced_at"]) > _STALLED_S:
+            line += f", no progress for {duration(still_s)}"
+        else:
+            line += f", about {duration(step['seconds'] * (total - done) / done)} left"
+    if running and step["waiting_for"]:
+        line += f", waiting for {step['waiting_for']}"
     return f"{line} ..." if running else line
 
 

@@ -105,6 +105,7 @@ async def follow(
             if all(step != known.name for known in run.operation.steps):
                 run.step(step)
         run.advance(0, progress.behind or None)
+        run.wait_for(progress.waiting_for and f"{run.site.name}'s {progress.waiting_for}")
         if progress.outcome:
             break
         if at_gate and progress.step == operations.HOLD:

@@ -83,12 +83,15 @@ async def await_peer(run: Run, version: Version, cells: Collection[int] | None =
             heard_at = clock.now()
         if clock.now() - heard_at > UNREACHABLE_S:
             raise Unreachable(_not_catching_up(site, behind))
+        if run.operation.steps[-1].name != REPAIR:
+            run.wait_for(f"{site.peer_name}'s {' and '.join(behind)}")
         reached = sequence_of(min(behind.values()))
         first = min(first or reached, reached)
         show(reached - first, sequence_of(version) - first)
 
     await await_marks(site, version, _PATIENT_S, cells=cells, through_copy=True, meanwhile=meanwhile)
     if first is not None:
+        run.wait_for("")
         show(sequence_of(version) - first, sequence_of(version) - first)
 
 

@@ -81,6 +81,9 @@ async def _rehearse(run: Run, order: operations.Reconcile, repairs: Repairs, *, 
     if not peer:
         ending += f" Lost writes, and files that never arrived, are only at {site.peer_name}."
     happened = f"It would try to repair {counted(left, 'open finding')} from {source}.{ending}"
+    away = site.journal.state.sites[site.peer_name].standing != "member"
+    if away and run.colleagues.reachable(name := site.peer_name):
+        happened = f"{name} answers: run `rejoin --site {name}` first, which recovers all that it still has. {happened}"
     return Ended("done", f"{happened} {_passed_over(repairs)}".strip())
 
 

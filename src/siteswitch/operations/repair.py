@@ -124,6 +124,9 @@ class Repairs:
         )
         before, left = sum(before for before, _ in counts), sum(left for _, left in counts)
         self._done_before += max(before - left, 0)
+        if before:
+            run.advance(self._done_before, self._total)
+            run.wait_for("")
         if before and (await run.state()).writer != site.name:
             raise Ended("needs_attention", "Writes moved during the repair.", "Run `reconcile` again.")
         return before, left
@@ -147,5 +150,7 @@ class Repairs:
 
     def _hear(self, share: Share, tally: Tally) -> None:
         self.operations |= tally.operations
-        self._done[share] = max(tally.done, self._done.get(share, 0))
+        if tally.note:
+            self._run.wait_for(f"an end to this failure: {tally.note}")
+        self._done[share] = max(tally.ended, self._done.get(share, 0))
         self._run.advance(min(self._done_before + sum(self._done.values()), self._total), self._total)

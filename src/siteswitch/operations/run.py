@@ -62,13 +62,20 @@ class Run:
         steps = self.refresh().steps
         if not steps or steps[-1].name != name:
             log.info("step: %s", name, extra={"operation": self.operation.id})
+            for step in steps[-1:]:
+                step.waiting_for = ""
             steps.append(Step(name, total=total))
             self._step_started = clock.now()
             self.touch()
 
     def advance(self, done: int, total: int | None = None) -> None:
-        step = self.operation.steps[-1]
+        step = self.refresh().steps[-1]
+        if done != step.done:
+            step.advanced_at = step.seconds
         step.done, step.total = done, step.total if total is None else total
+
+    def wait_for(self, what: str) -> None:
+        self.operation.steps[-1].waiting_for = what
 
     def close_step(self) -> None:
         """Stop the last step's clock, for an operation whose own work is over."""

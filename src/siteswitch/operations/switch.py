@@ -185,6 +185,7 @@ async def _predict_pause(run: Run, order: operations.Switch, observer: Observer)
         keys = counted(lags[store].behind_keys or 0, "key")
         lag = f"{order.to} is not caught up: {store} is {keys} and {behind_s:.1f} s behind."
         if pause_s > order.max_pause_s or observer.stuck(order.to, store):
+            run.wait_for(f"{order.to}'s {store}")
             return Ended("refused", lag, "A switch would wait for it, and abort if it did not catch up.")
         return Ended("done", f"{lag} A switch would drain first, then pause writes for up to {pause_s:.1f} s.")
     if order.max_pause_s < (least_s := _LEAST_ROUND_TRIPS * run.site.journal.round_trip_s):

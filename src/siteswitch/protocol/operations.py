@@ -86,6 +86,10 @@ class Step(Struct):
     seconds: float = 0
     done: int = 0
     total: int | None = None
+    waiting_for: str = ""
+    """What holds it up now, if that is known."""
+    advanced_at: float = 0
+    """How many of its seconds had passed when `done` last changed."""
 
 
 Moment = Literal["before", "pause", "resume", "after", "abort"]

@@ -7,7 +7,7 @@ from collections.abc import Callable
 
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.holds import Holds
-from siteswitch.protocol.journal import Hold, State, whole_through
+from siteswitch.protocol.journal import DURABLE, Hold, State, whole_through
 from siteswitch.protocol.messages.auditors import StandAside
 from siteswitch.protocol.messages.moves import Inquire, Prepare, Prepared
 from siteswitch.protocol.messages.transfers import Copied, Left
@@ -108,6 +108,7 @@ class Approaching:
             if (mark := whole_through(here.marks)) > best:
                 best, moved_at = mark, clock.now()
             behind = self._move.progress.behind = sequence_of(tip.last) - sequence_of(mark)
+            self._move.progress.waiting_for = min(DURABLE, key=lambda store: here.marks.get(store, 0))
             patient = self._waited_s < min(HUNG_S, self._order.drain_timeout_s / 4) or bool(self._told)
             small = is_backlog_small(behind, await self._left(), patient=patient)
             watched = self._is_watched()
@@ -151,8 +152,9 @@ class Approaching:
             end = max((tip.last for tip in (await journal.survey()).values()), default=journal.tip.last)
         self._obstacle = prepared.obstacle if prepared else ""
         while not await drain.reach(end, 0.1):
-            self._move.progress.behind = drain.left.keys
+            self._move.progress.behind, self._move.progress.waiting_for = drain.left.keys, drain.laggards
             self._check()
+        self._move.progress.waiting_for = ""
         seconds, after, left = clock.now() - started, drain.verified, drain.left
         log.info("drained a round in %.3f s; slowest batch by store: %s", seconds, drain.slowest_s)
         return Round(seconds, after.keys - before.keys, after.bytes - before.bytes, left.keys, left.bytes), bool(

@@ -87,12 +87,22 @@ export function meter(share, tone = "") {
   return h("span.meter", { "aria-hidden": "true" }, bar);
 }
 
+const SLOW_MS = 400;
+
+/** Waits for the work. If that is slow, and `isNeeded`, the element says so until it is next filled. */
+async function showingDelay(element, work, isNeeded) {
+  const show = () => isNeeded() && !element.querySelector(":scope > .loading") && element.prepend(h("p.quiet.loading", "Loading…"));
+  const timer = setTimeout(show, SLOW_MS);
+  return work.finally(() => clearTimeout(timer));
+}
+
 /** Runs `load` and shows its result or its error. Of overlapping calls, only the latest is shown. */
 export function loader(element, load) {
   let latest = 0;
   return async (...args) => {
     const mine = ++latest;
-    const content = await load(...args, () => mine === latest).catch((error) => notice("bad", error.message));
+    const isLatest = () => mine === latest;
+    const content = await showingDelay(element, load(...args, isLatest), () => isLatest() && !element.closest("dialog")).catch((error) => notice("bad", error.message));
     if (mine === latest) put(element, content);
   };
 }
@@ -102,7 +112,7 @@ export function refresher(element, load) {
   let latest = 0;
   return async (...args) => {
     const mine = ++latest;
-    const [state, build] = await load(...args).catch((error) => [error.message, () => notice("bad", error.message)]);
+    const [state, build] = await showingDelay(element, load(...args), () => !drawn.has(element)).catch((error) => [error.message, () => notice("bad", error.message)]);
     if (mine === latest) redraw(element, state, build);
   };
 }

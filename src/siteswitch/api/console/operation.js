@@ -4,7 +4,8 @@ import { badge, capital, count, duration, h, keyName, meter, notice, tally } fro
 
 const BUDGET_SECONDS = 60;
 const STALLED_SECONDS = 5;
-const PAUSE_STEPS = ["fence", "drain the rest", "open the new epoch"];
+const PAUSE_STEPS = ["hold requests", "fence", "drain the rest", "open the new epoch"];
+const LOSSES = ["lost", "maybe_lost", "dangling", "open", "conflict", "given_up"];
 const TONES = { done: "good", refused: "warn", aborted: "warn" };
 
 const budgetOf = ({ order }) => Math.min(order.max_pause_s ?? BUDGET_SECONDS, BUDGET_SECONDS);
@@ -35,7 +36,7 @@ function stepRow(step, running, budget, id) {
   const left = running ? outlook(id, step) : "";
   const amount = done && total ? `${count(done)} of ${count(total)}${left}` : done ? count(done) : total && running ? `${count(total)} to go${left}` : "";
   return h(running ? "li.now" : "li",
-    h("span", capital(name), h("span.quiet", amount && ` ${amount}`)),
+    h("span", capital(name), h("span.quiet", amount && ` ${amount}`, running && step.waiting_for && ` (waiting for ${step.waiting_for})`)),
     meter(budget ? seconds / budget : total ? done / total : Number(!running)),
     h("span.figures", duration(seconds)));
 }
@@ -63,7 +64,10 @@ export function figures(operation) {
   return rows.length > 0 && h("dl", rows.map(([name, value]) => [h("dt", name), h("dd", value)]));
 }
 
-export const verdict = (operation) => notice(TONES[operation.outcome] ?? "bad", operation.reason);
+const hasLosses = ({ counts }) => LOSSES.some((name) => counts[name] > 0);
+
+export const verdict = (operation) =>
+  notice(operation.outcome === "done" && hasLosses(operation) ? "warn" : TONES[operation.outcome] ?? "bad", operation.reason);
 
 export function details(operation) {
   const { steps, outcome, type } = operation;

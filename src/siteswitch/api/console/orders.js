@@ -71,8 +71,9 @@ function open(plan, site, silentPlaces) {
     };
   }
 
+  /** A lag does not bar a switch, which waits for it to end. */
   function arm() {
-    const passed = ["done", "needs_attention"].includes(prediction?.outcome);
+    const passed = ["done", "needs_attention"].includes(prediction?.outcome) || prediction?.steps.at(-1)?.waiting_for;
     go.disabled = Boolean(plan.dryRun) && !(passed && typed.value.trim() === site);
   }
 

@@ -31,7 +31,7 @@ function totals({ operation, type, complete, stores_verified: verified, reason, 
     h("div.counts", Object.entries(FINDINGS).map(([name, meaning]) =>
       h(counts[name] ? "div" : "div.quiet", h("strong", count(counts[name] ?? 0)), words(name), h("span.quiet", meaning)))),
     total > 0 && h("dl", h("dt", "Repair"),
-      h("dd", `${count(settled)} of ${count(total)} settled: ${tally(states)}`, meter(settled / total, "good"))));
+      h("dd", `${count(settled)} of ${count(total)} settled: ${tally(states)}`, meter(settled / total, states.given_up ? "warn" : "good"))));
 }
 
 function lines(operation) {
@@ -117,8 +117,9 @@ export function report(session, named) {
     if (!status) return;
     const away = session.sites.filter((site) => site !== status.writer && ["fenced", "unreachable"].includes(status.sites[site].state));
     const lost = status.open_findings ? away : [];
-    redraw(actions, lost, () => session.mayAct &&
-      [lost.map((site) => orderButton("giveUp", site)), orderButton("audit"), orderButton("reconcile")]);
+    const back = away.filter((site) => status.sites[site].state === "fenced");
+    redraw(actions, [lost, back], () => session.mayAct &&
+      [back.map((site) => orderButton("rejoin", site)), orderButton("reconcile"), orderButton("audit"), lost.map((site) => orderButton("giveUp", site))]);
     const now = JSON.stringify([status.open_findings, status.conflicts, status.operation?.revision]);
     if ((now !== seen || isDue()) && !busy) {
       seen = now;

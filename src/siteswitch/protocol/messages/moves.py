@@ -19,6 +19,8 @@ class Progress(Struct):
     outcome: Literal["done", "refused", "aborted"] | None = None
     reason: str = ""
     pause_s: float | None = None
+    waiting_for: str = ""
+    """The stores that hold up a drain."""
 
     @property
     def step(self) -> str:

@@ -76,6 +76,8 @@ class Tally(Struct):
     """What it is waiting for, or why it failed."""
     done: int = 0
     total: int = 0
+    ended: int = 0
+    """Of the findings that a repair is `done` with, those that are open no more."""
     failed_caches: set[str] = field(default_factory=set)
     """For a promotion, the cache nodes that it could not bring up to date."""
     doubt: str = ""

@@ -177,6 +177,7 @@ class _Pass:
     async def _conclude(self, ended: Sequence[Finding], dealt_with: int) -> None:
         with contextlib.suppress(*FAULTS):
             await persist(partial(self._cell.findings.record, ended), _FAULTS_S)
+            self._tally.ended += sum(finding.state != "open" for finding in ended)
         self._tally.done += dealt_with
 
 
