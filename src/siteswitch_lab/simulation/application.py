@@ -127,7 +127,7 @@ async def watch_tables(world: World) -> None:
                 faults += [(r.key, r.version, w) for r, w in _lacking(world, rows) if epoch_of(r.version) < state.epoch]
             sound[name] = None if faults else seen
             for key, version, why in faults:
-                excused = _is_unknowable(world, rows, voids, version) or _is_given_up(world, key, version)
+                excused = _is_unknowable(world, rows, voids, version) or _is_given_up(world, rows, key, version)
                 if not (excused or (name != state.writer and _awaits_a_delete(world, rows, key, version))):
                     return world.events.offend("whole_transactions", f"at {name}, {why}")
 
@@ -147,9 +147,13 @@ def _awaits_a_delete(world: World, rows: MemoryRows, key: Key, version: Version)
     return bool(rows.restores) and any(at == key and later > applied for at, later in world.storage.tombstones)
 
 
-def _is_given_up(world: World, key: Key, version: Version) -> bool:
-    lines = (line for site in world.storage.sites.values() for line in site.findings(each=True))
-    return any(line.key == key and line.version == version and line.state == "given_up" for line in lines)
+def _is_given_up(world: World, rows: MemoryRows, key: Key, version: Version) -> bool:
+    """Or a restore took it, it was listed, and the operator has declined the later row that stood for it."""
+    lines = [line for site in world.storage.sites.values() for line in site.findings(each=True) if line.key == key]
+    own = {line.state for line in lines if line.version == version}
+    declined = any(line.version > version and line.state == "discarded" for line in lines)
+    taken = any(site.rows[0].lost_to_a_restore(version) for site in world.storage.sites.values())
+    return "given_up" in own or bool(own and declined and taken and version in rows.tables.losses)
 
 
 def _has(world: World, rows: MemoryRows, key: Key, version: Version) -> bool:
