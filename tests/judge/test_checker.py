@@ -552,6 +552,22 @@ def test_only_an_unanswered_write_behind_a_stalled_replica_may_be_read_and_then_
     assert ("true_findings" in failures(Run().play(at_the_end=list_it))) != (stalled and status == 504)
 
 
+@pytest.mark.parametrize("case", ["undone", "acknowledged", "no stall", "read after the takeover"])
+def test_only_a_write_that_a_stalled_replica_undid_may_take_effect_again(case):
+    def resend(run):
+        if case != "no stall":
+            run.step("fault", "pause", "west-rows-1")
+        first = run.write("victim", status=200 if case == "acknowledged" else 504)
+        version = first.version if case == "acknowledged" else run.version()
+        run.read("victim", first, version=version)
+        run.step("fault", "kill", "west-rows-0")
+        if case == "read after the takeover":
+            run.read("victim", first, version=version)
+        run.write("victim", write=first.write, attempt=1)
+
+    assert ("writes_once" in failures(Run().play(at_the_end=resend))) == (case != "undone")
+
+
 @pytest.mark.parametrize(
     ("site", "key", "finding", "is_true"),
     [

@@ -43,7 +43,7 @@ DRILLS = (
     Drill("restored-nodes", nodes.restored_nodes, NO_FAILOVER, HA),
     Drill("restored-primary", nodes.restored_primary, NO_FAILOVER, HA),
     Drill("database-takeovers", takeovers.database_takeovers, NO_FAILOVER, HA),
-    Drill("stalled-replica", nodes.stalled_replica, NO_FAILOVER, HA),
+    Drill("stalled-replica", takeovers.stalled_replica, NO_FAILOVER, HA),
     Drill("hasty-wipes", nodes.hasty_wipes, NO_FAILOVER, HA),
     Drill("filled-nodes", nodes.filled_nodes, NO_FAILOVER, HA),
     Drill("stores-go-back", nodes.stores_go_back, NO_FAILOVER, {"size": "small"}),

@@ -9,7 +9,6 @@ from obstore.exceptions import BaseError
 
 from siteswitch_lab.drills.backdoor import Backdoor
 from siteswitch_lab.drills.base import expect_writes, switch_under_load
-from siteswitch_lab.errors import LabError
 from siteswitch_lab.judge.record import show_version
 from siteswitch_lab.judge.trial import Trial
 from siteswitch_lab.judge.workload import key_at
@@ -113,40 +112,6 @@ def restored_primary(trial: Trial) -> None:
             patroni.settle()
             trial.settle()
     switch_under_load(trial)
-
-
-def stalled_replica(trial: Trial) -> None:
-    """The replica stalls while writes get no answer and are read, and then takes over without them."""
-    members = trial.lab.nodes(trial.writer, "rows")[:2]
-    patroni = Patroni(trial.lab.folder, members[0])
-    patroni.control("edit-config", "--set", "detection_seconds=60")  # Or the primary would go on without it.
-    with trial.load(file_share=0.15, delete_share=0.15):
-        for _ in range(2):
-            time.sleep(2)
-            primary = patroni.leader()
-            [replica] = [node.name for node in members if node.name != primary]
-            trial.fault("pause", replica)
-            keys = [key_at("page", n) for n in trial.workload.pages[:8]]
-            unanswered = [(call.kind, call.key) for call in trial.send("PUT", keys) if call.status == 504]
-            trial.premise(bool(unanswered), "a write that the database did not answer")
-            trial.send("GET", unanswered)
-            trial.fault("kill", primary, replica)
-            trial.fault("start", replica)
-            survivor = Patroni(trial.lab.folder, next(node for node in members if node.name == replica))
-            # It has restarted while its peer is silent, so it leads only on the operator's word.
-            survivor.wait("to be promoted", partial(_promote, survivor), (OSError, LabError))
-            expect_writes(trial, f"once {replica} has taken over")
-            trial.fault("start", primary)
-            patroni.settle()
-            trial.settle()
-    patroni.control("edit-config", "--set", "detection_seconds=null")
-    switch_under_load(trial)
-
-
-def _promote(patroni: Patroni) -> bool:
-    if not patroni.leader():
-        patroni.control("failover", "--candidate", patroni.node.name)
-    return patroni.leader() == patroni.node.name
 
 
 def hasty_wipes(trial: Trial) -> None:

@@ -10,7 +10,9 @@ import psutil
 from siteswitch_lab import processes
 from siteswitch_lab.configs import DATABASE
 from siteswitch_lab.drills.base import expect_writes, switch_under_load
+from siteswitch_lab.judge.record import Step
 from siteswitch_lab.judge.trial import Trial
+from siteswitch_lab.judge.workload import key_at
 from siteswitch_lab.servers.patroni import Patroni
 
 _ALONE_SECONDS = 25
@@ -27,14 +29,21 @@ def _wake_the_old_primary(trial: Trial, primary: Patroni, replica: Patroni) -> N
     trial.fault("resume", primary.node.name)
 
 
+def _senders(member: Patroni, doing: str = "") -> set[int]:
+    """The server's processes that answer the other node: its probe, and its stream if this is the primary."""
+    found = set[int]()
+    for pid in processes.family(member.roots()):
+        with suppress(psutil.Error):
+            title = " ".join(psutil.Process(pid).cmdline())
+            found |= {pid} if "walsender" in title and doing in title and DATABASE not in title else set()
+    return found
+
+
 def _cut_from_each_other(trial: Trial, primary: Patroni, replica: Patroni) -> None:
     """Each stops answering the other, and still answers the guards and etcd."""
     senders, end = set[int](), time.monotonic() + 5
     while time.monotonic() < end:
-        for pid in processes.family([*primary.roots(), *replica.roots()]):
-            with suppress(psutil.Error):
-                title = " ".join(psutil.Process(pid).cmdline())
-                senders |= {pid} if "walsender" in title and DATABASE not in title else set()
+        senders |= _senders(primary) | _senders(replica)
         processes.send(senders, signal.SIGSTOP)
         time.sleep(0.5)
     trial.premise(len(senders) >= 3, "the stream and both probes cut")
@@ -77,4 +86,27 @@ def database_takeovers(trial: Trial) -> None:
             episode(trial, *sorted(members, key=lambda member: member.node.name != leader))
         _settle(trial, members[0])
     trial.expect(rollbacks() == before, "no database goes backwards")
+    switch_under_load(trial)
+
+
+def stalled_replica(trial: Trial) -> None:
+    """The replica stalls while writes get no answer and are read, and then takes over without them."""
+    members = [Patroni(trial.lab.folder, node) for node in trial.lab.folder.plan.shard(trial.writer, 0)]
+    with trial.load(file_share=0.15, delete_share=0.15):
+        for _ in range(2):
+            _settle(trial, members[0])
+            leader = members[0].leader()
+            primary, replica = sorted(members, key=lambda member: member.node.name != leader)
+            # Only the stream stops. A replica that answered nothing would be dropped, and writes would go on.
+            processes.send(_senders(primary, "streaming"), signal.SIGSTOP)
+            trial.note(Step("fault", "pause", [replica.node.name], trial.now(), trial.now()))
+            keys = [key_at("page", n) for n in trial.workload.pages[:8]]
+            unanswered = [(call.kind, call.key) for call in trial.send("PUT", keys) if call.status == 504]
+            trial.premise(bool(unanswered), "a write that the database did not answer")
+            trial.send("GET", unanswered)
+            trial.fault("kill", primary.node.name)
+            trial.fault("resume", replica.node.name)
+            expect_writes(trial, f"once {replica.node.name} has taken over")
+            trial.fault("start", primary.node.name)
+        _settle(trial, members[0])
     switch_under_load(trial)

@@ -124,11 +124,13 @@ class History:
         self.caches_planted = {site for step in record.steps if step.name == "plant" for site in step.args}
         disks = (name for step in record.steps if step.name in ("wipe", "restore") for name in step.args)
         self.rows_went_back = {name.partition("-")[0] for name in disks if "-rows-" in name or "-" not in name}
-        # A replica that was killed while frozen lacks commits that got no answer, and may have been read.
-        self.replica_stalled, frozen = False, set[str]()
+        # A replica that is frozen when its primary is killed lacks commits that got no answer, and may have been read.
+        self.stalled_takeovers, frozen = list[Step](), set[str]()
         for step in record.steps:
             nodes = {name for name in step.args if "-rows-" in name}
-            self.replica_stalled |= step.name == "kill" and bool(nodes & frozen)
+            sites = {name.partition("-")[0] for name in frozen}
+            if step.name == "kill" and any(name.partition("-")[0] in sites for name in nodes):
+                self.stalled_takeovers.append(step)
             frozen = frozen | nodes if step.name == "pause" else frozen - nodes
         for step in record.steps:
             epoch, writer = step.result.get("epoch"), step.result.get("writer")

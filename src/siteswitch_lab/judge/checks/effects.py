@@ -53,9 +53,21 @@ def _check_condition(history: History, key_history: KeyHistory, call: Call, expe
         ledger.offend(ONCE, key, f"{why} {show_version(last.version)}")
 
 
+def _was_undone(history: History, key_history: KeyHistory, write: Write, first: int, again: int) -> bool:
+    """It got no answer, and was read only until a stalled replica took over. Its resend was seen only afterwards."""
+    if any(call.acknowledged and call.version == first for call in write.calls):
+        return False
+    seen = [call for call in (*key_history.reads, *write.calls) if call.acknowledged]
+    last = max((call.sent for call in seen if call.version == first), default=math.inf)
+    following = min((call.end for call in seen if call.version == again), default=0)
+    return any(last < kill.end and kill.start < following for kill in history.stalled_takeovers)
+
+
 def _check_repeats(history: History, key_history: KeyHistory, write: Write, ledger: Ledger) -> None:
     key = key_history.key
     for first, again in itertools.pairwise(sorted(write.versions)):
+        if _was_undone(history, key_history, write, first, again):
+            continue
         if not any(f.admits_loss(key, first) and f.epoch <= epoch_of(again) for f in history.failovers):
             why = f"one write took effect as {show_version(first)} and again as {show_version(again)}"
             if not history.gave_up(key):

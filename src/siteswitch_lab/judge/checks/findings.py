@@ -64,7 +64,7 @@ def _check_damage(history: History, ledger: Ledger) -> None:
     lines = {(line.kind, line.key): line for step in readings for line in step.findings}
     for key, line in _losses(lines):
         writes = list(history.keys[key].writes.values()) if key in history.keys else []
-        if history.replica_stalled and line.finding == "maybe_lost":
+        if history.stalled_takeovers and line.finding == "maybe_lost":
             writes = [write for write in writes if any(call.acknowledged for call in write.calls)]
         if (key, line.version) in reported:
             ledger.offend(TRUE_FINDINGS, key, f"{line.version} is lost in a failover's report, and again as damage")

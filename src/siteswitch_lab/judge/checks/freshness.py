@@ -39,6 +39,7 @@ def _floors(history: History, key_history: KeyHistory, site: str) -> dict[float,
         (max(read.end, tenure.reached(epoch_of(read.version))), read.version)
         for read in key_history.reads
         if read.status == 200 and not read.flaw and history.writer_of(epoch_of(read.version)) not in (site, None)
+        if not _may_be_undone(history, key_history, read)
     ]
     points = defaultdict(list)
     for moment, version in known:
@@ -56,6 +57,13 @@ def _floors(history: History, key_history: KeyHistory, site: str) -> dict[float,
     if key_history.opening and key_history.opening.status == 200:
         points[math.inf].append((-math.inf, key_history.opening.version))
     return {until: Staircase(group) for until, group in points.items()}
+
+
+def _may_be_undone(history: History, key_history: KeyHistory, read: Call) -> bool:
+    """It showed a write that got a 504, and a stalled replica took over afterwards."""
+    write = key_history.writes.get(read.write)
+    unanswered = write is not None and any(call.status == 504 for call in write.calls)
+    return unanswered and any(read.sent < kill.end for kill in history.stalled_takeovers)
 
 
 def _judge(history: History, key_history: KeyHistory, seen: Call, floor: int, ledger: Ledger) -> None:
