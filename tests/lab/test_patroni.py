@@ -47,13 +47,34 @@ def names(lab):
     return sorted((node.name for node in patroni.members), key=lambda name: name != patroni.leader())
 
 
-async def test_a_replica_takes_over_though_it_lacks_much_log(make_lab):
+async def loops(lab, count):
+    """Returns once each node's Patroni has been round its loop that often."""
+    logs = [lab.log(node.name) for node in lab.nodes("east", "rows")]
+    wanted = {log: log.read_text().count("no action") + count for log in logs}
+    await until(lambda: all(log.read_text().count("no action") >= times for log, times in wanted.items()))
+
+
+async def detect_in(lab, seconds, after_loops=0):
+    await loops(lab, after_loops)
+    Patroni(lab.folder, lab.nodes("east", "rows")[0]).control("edit-config", "--set", f"detection_seconds={seconds}")
+    await loops(lab, 2)
+
+
+async def test_a_replica_takes_over_though_it_lacks_much_log_but_never_before_the_detection_time(make_lab):
     lab = make_lab(size="ha", stores_only=True, content=False, cache=False)
     await query(lab, "CREATE TABLE kept AS SELECT 1")
     old, new = names(lab)
+    await detect_in(lab, 15)
+    lab.pause(old)
+    await asyncio.sleep(5)
+    lab.resume(old)
+    assert names(lab) == [old, new]
+    await detect_in(lab, "null", after_loops=5)  # Suspicion takes half as long to fade as it took to grow.
+
     os.kill(await query(lab, SENDER), signal.SIGSTOP)
     await query(lab, "SELECT pg_logical_emit_message(false, 'unsent', repeat('x', 20000000), true)")
     await asyncio.sleep(3)  # The leader publishes its position every second.
+    assert "this replica takes over" not in lab.log(new).read_text()
     lab.kill(old)
     assert await query(lab, "SELECT count(*) FROM kept") == 1
     assert "this replica takes over" in lab.log(new).read_text()
