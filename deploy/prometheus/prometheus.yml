@@ -20,6 +20,7 @@ scrape_configs:
       - labels: { place: witness }
         targets: [witness.example.org:7101]
 
+  # Every process that has a guard: Lorewiki, Django, a gateway or the guard over HTTP.
   - job_name: lorewiki
     static_configs:
       - labels: { place: east }

@@ -152,6 +152,14 @@ async def test_a_plain_site_is_adopted_with_its_rows_and_files(app, django_site,
     assert await browser.send("west", "/wiki/Old/?a=b", {}) == (307, f"{django_site.url('east')}/wiki/Old/?a=b")
 
 
+def test_metrics_count_the_commits_of_every_worker(django_site, monkeypatch, tmp_path):
+    monkeypatch.setenv("PROMETHEUS_MULTIPROC_DIR", str(tmp_path))
+    code = "from wiki.models import Page; Page.objects.create(title='Counted').delete()"
+    django_site.shell("east", code)
+    metrics = django_site.shell("east", "from django.test import Client; print(Client().get('/metrics').text)")
+    assert 'siteswitch_guard_requests_total{operation="commit",outcome="ok"} 2.0' in metrics
+
+
 def test_only_the_writer_answers_a_read_that_a_balancer_has_marked_for_it(django_site):
     code = """from django.test import Client
 paths = "/serving", "/writable?site", "/wiki/Old/"

@@ -27,3 +27,6 @@ async def test_a_replacement_whose_process_has_died_outlasts_the_last_adopted_ta
     django_site.shell("east", "from django.core.files.storage import default_storage as s; s.delete('dying.txt')")
     app.must("adopt", "--remove")
     assert not await app.rows("east", "SELECT FROM pg_namespace WHERE nspname = 'siteswitch_tables'")
+    adoptions = [each for each in app.lab.run("history")[1]["operations"] if each["type"] == "adopt"]
+    options = [(each["order"]["overwrite_standby"], each["order"]["remove"], each["outcome"]) for each in adoptions]
+    assert options == [(True, False, "done"), (False, True, "done"), (False, True, "done")]

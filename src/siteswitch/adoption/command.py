@@ -7,6 +7,7 @@ from siteswitch.adoption import buckets, removal, tables
 from siteswitch.adoption.checks import chosen_tables
 from siteswitch.adoption.job import Job, Refusal
 from siteswitch.config import Config
+from siteswitch.protocol.operations import Adopt
 from siteswitch.protocol.transactions import TABLE, table_of
 from siteswitch.recovery.repair.means import repair_writer
 from siteswitch.site.wiring import open_site
@@ -25,6 +26,17 @@ async def open_job(config: Config, tell: Callable[[str], None]) -> AsyncIterator
                     yield Job(site, writer, tell)
                 return
     raise Refusal("The writer is moving. Run it again.")
+
+
+async def carry_out(job: Job, order: Adopt) -> None:
+    if order.add_keys:
+        await add_keys(job, observing=order.observe, overwrite_standby=order.overwrite_standby)
+    if order.observe:
+        await observe(job)
+    elif order.remove:
+        await remove(job, order.names)
+    else:
+        await adopt(job, overwrite_standby=order.overwrite_standby)
 
 
 def _need_standby(job: Job, *standings: str) -> None:

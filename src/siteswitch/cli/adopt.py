@@ -1,10 +1,17 @@
 """The command that brings existing tables and buckets under the harness."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
+
 import click
 
 from siteswitch.cli import wording
+from siteswitch.cli.orders import why_option
 from siteswitch.cli.outcome import Failure, Json, need_terminal, note
 from siteswitch.cli.session import Session, examples, with_session
+from siteswitch.protocol.operations import Adopt
+
+_PROBLEMS_RECORDED = 5
 
 
 @click.command(epilog=examples("adopt --observe", "adopt", "adopt --remove", "adopt --remove shop_coupon"))
@@ -13,9 +20,16 @@ from siteswitch.cli.session import Session, examples, with_session
 @click.option("--overwrite-standby", is_flag=True, help="Delete the rows that the standby's tables have of their own.")
 @click.option("--add-keys", is_flag=True, help="First give a primary key to each table that has none, at both sites.")
 @click.option("--remove", is_flag=True, help="Let go of each NAME, or of everything, and leave the data.")
+@why_option
 @with_session
 def adopt(
-    session: Session, names: tuple[str, ...], observe: bool, overwrite_standby: bool, add_keys: bool, remove: bool
+    session: Session,
+    names: tuple[str, ...],
+    observe: bool,
+    overwrite_standby: bool,
+    add_keys: bool,
+    remove: bool,
+    why: str,
 ) -> None:
     """Fence, copy and audit the tables and buckets under [adopt].
 
@@ -31,11 +45,18 @@ def adopt(
 
     from siteswitch.adoption import command
     from siteswitch.adoption.job import Refusal
+    from siteswitch.adoption.record import recorded
     from siteswitch.guard.errors import GuardError
+    from siteswitch.operations.run import Ended
     from siteswitch.runtime.faults import FAULTS
 
     result: Json = {"mode": "observe" if observe else "remove" if remove else "adopt", "outcome": "done"}
     result |= {"reason": "", "tables": {}, "buckets": {}, "bypasses": [], "problems": []}
+
+    order = Adopt(observe, overwrite_standby, add_keys, remove, names, why=why)
+
+    def ending() -> Ended:
+        return Ended(result["outcome"], " ".join(result["problems"][:_PROBLEMS_RECORDED]) or result["reason"])
 
     async def run() -> None:
         async with command.open_job(session.config, note) as job:
@@ -44,25 +65,27 @@ def adopt(
                 _confirm(session, f"{job.site.name} writes. Delete the rows that only {job.site.peer_name} has?")
             if add_keys:
                 _confirm(session, "Add a column to each table that has no primary key? Each is locked meanwhile.")
-                await command.add_keys(job, observing=observe, overwrite_standby=overwrite_standby)
-            if observe:
-                await command.observe(job)
-            elif remove:
+            if remove:
                 _confirm(session, f"Stop protecting {', '.join(names) or 'every adopted table and bucket'}?")
-                await command.remove(job, names)
-            else:
-                await command.adopt(job, overwrite_standby=overwrite_standby)
-            result["bypasses"] = job.bypasses
+            async with recorded(job.site, order, ending):
+                with failures():
+                    await command.carry_out(job, order)
+                    result["bypasses"] = job.bypasses
+                    result["outcome"] = "needs_attention" if result["problems"] else "done"
+                    result["reason"] = "Not all is well." if result["problems"] else _ENDINGS[result["mode"]]
 
-    try:
+    @contextmanager
+    def failures() -> Iterator[None]:
+        try:
+            yield
+        except Refusal as refusal:
+            result.update(outcome="refused", reason="Nothing changed.", problems=list(refusal.args))
+        except (GuardError, *FAULTS) as error:
+            stopped = f"It stopped: {str(error).rstrip('.')}. Run the same command again to go on."
+            result.update(outcome="needs_attention", reason=stopped)
+
+    with failures():
         uvloop.run(run())
-        result["outcome"] = "needs_attention" if result["problems"] else "done"
-        result["reason"] = "Not all is well." if result["problems"] else _ENDINGS[result["mode"]]
-    except Refusal as refusal:
-        result |= {"outcome": "refused", "reason": "Nothing changed.", "problems": list(refusal.args)}
-    except (GuardError, *FAULTS) as error:
-        stopped = f"It stopped: {str(error).rstrip('.')}. Run the same command again to go on."
-        result |= {"outcome": "needs_attention", "reason": stopped}
     session.finish(result, wording.adoption)
 
 

@@ -84,6 +84,9 @@ def hook(hook: Json) -> str:
 def order(operation: Json) -> str:
     given = operation["order"]
     words = [operation["type"].replace("-", " ")]
+    if operation["type"] == "adopt":
+        words += [f"--{name.replace('_', '-')}" for name, value in given.items() if value is True]
+        words += map(escaping.name, given["names"])
     if "to" in given:
         words += ["to", given["to"]]
     if "site" in given:

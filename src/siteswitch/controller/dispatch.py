@@ -44,6 +44,8 @@ async def perform(run: Run, observer: Observer, repairing: asyncio.Lock) -> Ende
                 return await abort(run)
             case operations.Audit():
                 return await audit(run, order)
+            case operations.Adopt():
+                return Ended("refused", "Only the command `adopt` can do that.")
             case operations.Resolve():
                 return await conflicts.resolve(run, order)
         if isinstance(order, operations.Rejoin) and (joined := await turns.join_earlier_rejoin(run, order)):

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import os
 import time
 from collections.abc import AsyncIterator, Callable, Iterator
 from typing import Any
@@ -9,9 +10,11 @@ from typing import Any
 from django.core.handlers import exception
 from django.db import transaction
 from django.http import HttpRequest, HttpResponse, HttpResponseBase, StreamingHttpResponse
-from django.urls import NoReverseMatch, get_script_prefix, get_urlconf, reverse
+from django.urls import NoReverseMatch, get_script_prefix, get_urlconf, is_valid_path, reverse
 from django.utils.cache import add_never_cache_headers
 from django.utils.translation import get_language
+from prometheus_client import CONTENT_TYPE_LATEST, REGISTRY, CollectorRegistry, generate_latest
+from prometheus_client.multiprocess import MultiProcessCollector
 
 from siteswitch.django import hooks
 from siteswitch.django.outcome import Outcome
@@ -42,6 +45,8 @@ class GuardMiddleware:
         self._get_response = get_response
 
     def __call__(self, request: HttpRequest) -> HttpResponseBase:
+        if request.path_info == "/metrics" and not is_valid_path("/metrics"):
+            return _metrics()
         before = current().outcome
         whole = RequestTransaction(request, Outcome(before.committed, before.unknown), guard())
         try:
@@ -83,6 +88,14 @@ class GuardMiddleware:
     def process_exception(self, request: HttpRequest, error: Exception) -> HttpResponse | None:
         """So that Django does not report it as a bug. `_conclude` has the last word."""
         return _answer(request, error, current().outcome) if isinstance(error, GuardError) else None
+
+
+def _metrics() -> HttpResponse:
+    """Workers share one port, so each answers for all if the library has been given a folder for their counts."""
+    registry = REGISTRY
+    if "PROMETHEUS_MULTIPROC_DIR" in os.environ:
+        MultiProcessCollector(registry := CollectorRegistry())  # type: ignore[no-untyped-call]
+    return HttpResponse(generate_latest(registry), CONTENT_TYPE_LATEST)
 
 
 def _await_switch() -> bool:

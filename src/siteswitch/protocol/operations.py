@@ -71,7 +71,17 @@ class Abort(Order, frozen=True):
     """Ends a switch that is still draining."""
 
 
-AnyOrder = Switch | Rehearse | Failover | Rejoin | Reconcile | Resolve | Audit | Abort
+class Adopt(Order, frozen=True):
+    """It runs in the command's own process, and no controller takes it."""
+
+    observe: bool = False
+    overwrite_standby: bool = False
+    add_keys: bool = False
+    remove: bool = False
+    names: tuple[str, ...] = ()
+
+
+AnyOrder = Switch | Rehearse | Failover | Rejoin | Reconcile | Resolve | Audit | Abort | Adopt
 CHECK, DRAIN, FENCE, DRAIN_THE_REST, OPEN = "check", "drain", "fence", "drain the rest", "open the new epoch"
 HOLD = "hold requests"
 """The steps that another process acts on."""

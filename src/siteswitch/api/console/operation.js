@@ -14,6 +14,8 @@ export function title({ type, order, dry_run }) {
   const subject = order.to ? ` to ${order.to}` : order.site ? ` ${order.site}` : "";
   return [
     capital(type) + subject,
+    type === "adopt" && Object.keys(order).filter((name) => order[name] === true).map((name) => ` --${name.replaceAll("_", "-")}`),
+    order.names?.map((name) => [" ", keyName(name)]),
     order.give_up_on && `, giving up on ${order.give_up_on}`,
     order.keep && [" ", keyName(order.key), `, keeping ${order.keep}`],
     dry_run && " (dry run)",
