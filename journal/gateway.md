@@ -51,7 +51,7 @@ With the counter ignored, the test of a standby that has yet to apply a delete f
 | **The standby first, with its rows kept as drafts** | The tool sees an ordinary database. A failover between the runs leaves new definitions with the old version, which fails aloud. |
 
 Only the last was built, and the others are reasoned. A draft is one more state of an unplaced row, so the read check, `status` and a switch's checks needed no change.
-We first left it to the auditors to drop drafts after a failover. The report ran sooner, listed them, and advised `--give-up-on`, so the promotion now drops them.
+We first left it to the auditors to drop drafts after a failover. The report ran sooner, listed them, and advised `--give-up-on`, so the promotion now drops them, and places the writer's rows whose unique values they held.
 A session that is already open at the standby can read a draft until its next check, a quarter of a second later.
 
 **The cache has a marker, and eras have no order.** We had planned one, so that a gateway which lags would empty nothing. But to empty a cache once more is harmless, and only to skip that is not, so equality is enough.

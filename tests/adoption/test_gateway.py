@@ -266,6 +266,10 @@ async def test_a_new_writer_serves_neither_a_draft_nor_its_old_cache(app, gatewa
 
     draft = "UPDATE staff SET cents = 0; INSERT INTO staff SELECT 4, 0, id FROM roles; DELETE FROM staff WHERE id = 3"
     assert gateways.run("west", "psql", "-Xc", draft, port=MIGRATIONS_PORT).stderr == ""
+    twin = "INSERT INTO roles (name) VALUES ('twin')"
+    assert gateways.run("west", "psql", "-Xc", twin, port=MIGRATIONS_PORT).stderr == ""
+    await app.write(twin)
+    await app.until(lambda: app.rows("west", "SELECT name FROM siteswitch_tables.unplaced WHERE state = 'crowded'"))
     app.must_refuse("switch", "--to", "west")
     with redis.Redis.from_url(cache_url(app.lab, "west")) as cache:
         # With a marker of another type, every try to empty the cache fails.

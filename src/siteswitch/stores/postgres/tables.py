@@ -228,6 +228,7 @@ class Tables:
         """A schema that is yet to be upgraded has none, and lacks the function."""
         if await self.database.value(f"SELECT EXISTS (SELECT FROM {_SCHEMA}.unplaced WHERE state = 'draft')"):
             await self._until_done("drop_drafts")
+            await self.place_again()  # A draft may have held a unique value of the writer's row.
 
     async def _until_done(self, function: str) -> None:
         sql = f"SELECT {_SCHEMA}.{function}($1)"
