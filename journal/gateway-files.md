@@ -45,14 +45,14 @@ Rereading also showed that the checksum of a completed upload was compared with 
 
 ## Cost
 
-One run of `bench gateway`, on 32 cores at a load of 57 to 64, so the ratios are rough. The client is obstore, with 32 small files at a time, or four parts.
+Two runs of `bench gateway`, on 32 cores at loads of about 60 and 28. The ratios differ by more than they miss or meet the target. The client is obstore, with 32 small files at a time, or four parts.
 
-| | Garage alone | The guard | The gateway | Of the guard's (target 70%) | The gateway's CPU |
+| | Garage alone | The guard | The gateway | Of the guard's (target 70%) | The gateway's CPU, in ms |
 | --- | --- | --- | --- | --- | --- |
-| Puts of 16 KB a second | 226 | 147 | 159 | 108% | 3.9 ms each |
-| First reads of 16 KB a second | 607 | 807 | 446 | 55% | 1.35 ms each |
-| A put of 1 GiB, in MiB/s | 93 | 72 | 55 | 76% | 12.7 ms a MiB |
-| A read of 1 GiB, in MiB/s | 204 | 144 | 137 | 95% | 3.1 ms a MiB |
+| Puts of 16 KB a second | 226, 384 | 147, 186 | 159, 190 | 108%, 102% | 3.9, 3.6 each |
+| First reads of 16 KB a second | 607, 1,106 | 807, 1,014 | 446, 755 | 55%, 74% | 1.35, 1.03 each |
+| A put of 1 GiB, in MiB/s | 93, 225 | 72, 98 | 55, 68 | 76%, 69% | 12.7, 15.1 a MiB |
+| A read of 1 GiB, in MiB/s | 204, 207 | 144, 183 | 137, 97 | 95%, 53% | 3.1, 5.7 a MiB |
 
 The gateway's memory peaked at 183 MiB. One core here does 473 MiB/s of MD5 and 1,325 of SHA-256. A signed upload needs one pass of the first and three of the second, which is 4.4 ms a MiB, and a read needs 0.75.
-All but one of an upload's passes run in threads, so that parts are hashed side by side and SQL is not held up. What that gains by itself was not measured.
+All but one of an upload's passes run in threads, so that parts are hashed side by side and SQL is not held up. One run with all hashing on the event loop put the large file at 28 MiB/s, 60% of the guard's, while the load rose from 26 to 80. Its small reads made 40%.

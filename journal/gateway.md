@@ -52,6 +52,7 @@ With the counter ignored, the test of a standby that has yet to apply a delete f
 
 Only the last was built, and the others are reasoned. A draft is one more state of an unplaced row, so the read check, `status` and a switch's checks needed no change.
 We first left it to the auditors to drop drafts after a failover. The report ran sooner, listed them, and advised `--give-up-on`, so the promotion now drops them, and places the writer's rows whose unique values they held.
+A connection also made the read check, so a tool's second one was refused once its first had left a draft.
 A session that is already open at the standby can read a draft until its next check, a quarter of a second later.
 
 **The cache has a marker, and eras have no order.** We had planned one, so that a gateway which lags would empty nothing. But to empty a cache once more is harmless, and only to skip that is not, so equality is enough.
@@ -102,7 +103,7 @@ These are from a machine of 32 cores at a load of 30 to 90, so they are rough. N
 | The target | 50 |
 
 In `bench gateway`, simple and extended reads took 159 and 170 us. A one-row commit took 2.8 ms of CPU, against a target of 2, and 201 ms in all, against the library's 207.
-A second run, at a load of 57, gave 129 us for a prepared read, and 3.0 ms of CPU and 205 ms for a commit, against the library's 205.
+Three more runs, at loads of 26 to 57, gave 115 to 168 us for a prepared read. A commit took 3.0 ms of CPU, and 205, 190 and 193 ms against the library's 205, 190 and 197.
 
 The third read and write are the Sync, which must wait for the probe. So the roofline of this design is about 33 us, and the target needs the Python below 17. What is left to try:
 passing runs of plain messages as one slice; keeping the guard's statements prepared; and repeating the read check only when a renewal changes something, since each renewal now stops every session for one query.

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import partial
 
 from siteswitch.gateway import database
@@ -30,7 +30,8 @@ class Guarded:
 
     async def connect(self) -> None:
         if not self._guard.may_read():
-            await self._guard.expect_read()  # It finds the primary, too.
+            with suppress(Unavailable) if self.drafts else nullcontext():
+                await self._guard.expect_read()  # It finds the primary, too.
         self._url = self._primary.url
         try:
             await database.connect(self._url, lambda: self._server)
