@@ -1,11 +1,38 @@
 # The tests that changed for 0.6.0
 
-A fault test may not be eased to make it pass, and a wrong one must be replaced by one as strict. This release changed many, so a model that wrote none of those changes read them.
-It read each altered or removed line of tests/, contracts/, model/, the judge, the drills, the simulator and the large run, from `35bcc30` to `116ed2e`. It did not review wholly new tests. A second model read [the later changes](#the-later-changes). The verdicts are model-labelled.
+A fault test may not be eased to make it pass, and a wrong one must be replaced by one as strict. This release changed many, so three models that wrote none of those changes read them.
+They read each altered or removed line of tests/, contracts/, model/, the judge, the drills, the simulator and the large run: from `35bcc30` to `116ed2e`, from `796ab58` to `40b9ba5`, and from `a13935e` to `1c08e2ae`.
+They did not review wholly new tests, and the last two ran none of the lab's tests. The verdicts are model-labelled.
+
+## Still easier
+
+| Check | What passes now | Why it stays |
+| --- | --- | --- |
+| A keeper whose machine reboots while only the witness is silent | Both sites' keepers used to suffice, as test_restarted_seizure showed. The operator's word is now needed, after a power cut everywhere too. A restart of the process alone needs none. | The product changed, since Spin refutes `BOTH_SITES_VOUCH`. The cost that was decided beforehand covered only a silent *site*. |
+| The simulator's `writes_once` | A conditional resend above its own first try, if that was given up. It does not check which came first. | The old rule contradicted test_resent_bodies. test_excuses now tests the excuse's bounds. |
+| The simulator's custody, `_was_let_go` | Dropping a write when the operator discarded a copy with the same key and data | A write and its lost replay now make one conflict. No test bounds this excuse. |
+| The simulator's ambushes | They strike after `Confirm`, and no longer after `Settle`, which still carries refusals and unanswered writes. | Another moment would change the seeds' storms. |
+| `bench scale`, outside test_scale | A comparison that runs out of time leaves the planted losses as a missed target, not a failure. A dead reader's answers count as failed, unchecked. Nothing waits for the web processes of machines that return. | A paid run must go on. |
+| `bench scale`, in test_scale too | Edits stop while the returned site's web processes fill. With stalled stores, the old site starts only after the survey. | Neither was tried in its old form. |
+| The judge's client, in cells | A request that two members refuse to connect goes to another cell, and no longer fails. | Its answer is still judged. |
+| The simulator's `progress` | A rebooted keeper excuses giving up on a `maybe_lost` write beneath a void, as a replaced one does. So does a put that may have been early, and with carrying any put that the journal has been collected past. | The product cannot tell a reboot from an old disk. The last excuse is wider than the manual's limit, since it covers bare and conditional puts. |
+| The simulator's `true_report` | A write that was numbered before a database's restart was announced counts as in flight at that restart. | The old rule blamed a write that came 3 s after the line. |
+| The simulator's `no_wrong_data` | A page is served without a file whose lost creation has become a conflict. | The product already did that. The manual has gained a limit for it. |
+| The simulator's `whole_transactions` | A row may be absent if a restore took it, it was listed, and the operator discarded a later version. | Seed 39 failed. No test bounds this excuse. |
+| The simulator's check of conditions | It leaves out a presumed put that no client read or was told of. | Nobody can have relied on it. |
+| The judge's `writes_once` | A write may take effect again if it got no answer, and was read only before a stalled replica took over. | The manual allows that, and four cases of test_checker bound it. |
+| The judge's freshness and `true_findings` | A read of a write that got a 504 sets no floor if a stalled takeover comes at any later time. Such a takeover is now any kill of a database node while one at its site is paused. | It need not be the same shard's, and no test bounds the floor's excuse. |
+| `bench scale`, `lose_machines` | A switch may end `needs_attention`. | The manual states that limit. The heir must have lost a whole shard, the reason must say so, the cut must come first, and a later switch must succeed. |
+| `bench scale`, its surveys | The readers make them, so each read is given the widest span in which it can have lain. | One machine took minutes. |
+| The large run's workload | It ramps its edits up for 50 s, has larger machines, and spreads a hot key by its rate. | Earlier runs were saturated. It no longer tests a cold start at the full rate, and its figures do not compare with theirs. |
+| `LOSS_PATH` in tests/conftest.py | Whole folders still run with `carry_bytes = 0`, and so not with the default. | They test what they did. test_planned now carries, and so does a long run of every drill, whose `scenario` alone may be inconclusive. |
+| `lab kill` | It keeps a keeper's bookmark, so it is no reboot. | The seeds, scripts and the model cover reboots. |
+| The drill `stalled-replica` | It stops the replica's stream, and no longer freezes and restarts the replica. | A restarted replica waits for its peer or the operator. |
+| The demo | It demands a key that was deleted in the stall and answers 404, and no longer a `resurrected` line. | With carrying, the journal brings those deletes before the failover. |
+| The labs of `make test` | Their disks are in memory where there is room, so no sync stalls. | They stalled each other. No limit or workload changed. |
+| test_shedding | It admits 500 reads beside refused writes, not 24. | Reads now have places of their own. The counts are exact, and nothing more is admitted once they are full. |
 
 ## Easier, and now strict again
-
-Each passed once in its strict form.
 
 | Test | How it was eased | Now |
 | --- | --- | --- |
@@ -21,18 +48,22 @@ Each passed once in its strict form.
 | test_migrations, the key `shifted` | No row took another's number any more. | Two rows move up by one again. |
 | answering.py, `a_replacement_that_was_given_up_...` | An auditor could finish the change before the look. | It also looks while they are paused. |
 | test_scale | `bench scale` dropped two premises: that the web processes serve, and that each reader hands over its answers. | The test demands both. |
-
-## Still easier than at `35bcc30`
-
-| Check | What passes now | Why it stays |
-| --- | --- | --- |
-| A keeper whose machine reboots while only the witness is silent | Both sites' keepers used to suffice, as test_restarted_seizure showed. The operator's word is now needed, after a power cut everywhere too. A restart of the process alone needs none. | The product changed, since Spin refutes `BOTH_SITES_VOUCH`. The cost that was decided beforehand covered only a silent *site*. |
-| The simulator's `writes_once` | A conditional resend above its own first try, if that was given up. It does not check which came first. | The old rule contradicted test_resent_bodies. test_excuses now tests the excuse's bounds. |
-| The simulator's custody, `_was_let_go` | Dropping a write when the operator discarded a copy with the same key and data | A write and its lost replay now make one conflict. No test bounds this excuse. |
-| The simulator's ambushes | They strike after `Confirm`, and no longer after `Settle`, which still carries refusals and unanswered writes. | Another moment would change the seeds' storms. |
-| `bench scale`, outside test_scale | A comparison that runs out of time leaves the planted losses as a missed target, not a failure. A dead reader's answers count as failed, unchecked. Nothing waits for the web processes of machines that return. | A paid run must go on. |
-| `bench scale`, in test_scale too | Edits stop while the returned site's web processes fill. With stalled stores, the old site starts only after the survey. | Neither was tried in its old form. |
-| The judge's client, in cells | A request that two members refuse to connect goes to another cell, and no longer fails. | Its answer is still judged. |
+| test_undecided_deletes, test_voided_requests | New files took their names, and so deleted 20 fault cases. Later five cases turned `follows_puts` off. | All 20 are back. The one that needs a delete above an open put, as 0.5.0 can leave, keeps that rule off. |
+| test_election | It accepted any doubt. | It demands its words. |
+| test_carried, a put beneath a failed delete | The fix replaced the expected failure's script. | Both scripts run, and each fails without the fix. |
+| Keepers' reboots in the seeds | None rebooted. | A power cut reboots them in half of the seeds. |
+| Seeds 0 to 199 | 105 repaired at once, and so left the loss path. | None does. Seeds 200 to 249 carry and repair at once, 250 to 259 repair bare losses at once, and a long test runs 0 to 199 both other ways. |
+| The simulator's applied puts | It took the journal's word. Later it left every unseen one out of the check of conditions. | Each must be a client's small unconditional put, and only a presumed one is left out. |
+| `carried_puts_last` | Any restore or later void turned it off. | The put's own shard must have gone back past it, or the loss must follow the void. |
+| `Storage.first_try` | It excused any resend of a voided write. | Only if the site had not set that try aside |
+| The judge's two rules for stalled writes | They skipped a small put that went bare. | They judge it, if the site says that it did. |
+| The drill `stalled-replica` | It set `detection_seconds` to 60, and promoted by hand. | It has the default, and no operator. |
+| test_patroni | Nothing forbade an early takeover. | Five seconds of silence cause none at a detection time of 15 s, nor does a stalled stream at the default. |
+| The test of `bench death` | Nothing showed that the kill struck. | The node must be dead, and HAProxy must drop it. The fault lasts 3 s, not 2. |
+| test_haproxy_cells | The shipped count for a hot key was not run. | A case runs it in slow motion. |
+| test_dumps | A restore had three tries. | One |
+| `bench centre` | It read back every write that its follower had missed. | Only those after the follower's last |
+| test_workers | It ignored `Vouch`. | It demands that when nothing fails. |
 
 ## Following from a decided cost
 
@@ -64,6 +95,18 @@ Each passed once in its strict form.
 | model/epochs.pml | No assertion changed, and the blind epochs now follow `quorum.blind_epoch`. The new fault `SNAPSHOT` at first left out a forgotten move, and now covers it. |
 | test_spin, `BLIND_WITHOUT_OWN_KEEPER` | Its counterexample now needs four epochs. The same search with the safeguard has none, by [four-epochs.md](four-epochs.md), but is too long for CI. |
 | test_late_losses, test_owners, test_moves, test_django, test_benchmarks, test_loading, test_readers, the row contract, and shards counted from 0 | They demand as much or more. |
+| test_old_disks, test_keepers' flipped bit, test_safeguards, model/epochs.pml | Stricter. An expected failure passes, a failover needs no force, a mutant removes one safeguard, and the model drops an assumption. `MOVE_FORGOTTEN` is now part of a sound search. |
+| test_damage, test_outcomes | The bookmark replaces the file's identity. Only the case of a renamed file went. |
+| test_voided_deletes | Stricter. Two expected failures pass, with no `resolve`. The one read that it drops from the record is one that `--accept-missed-deletes` allows. |
+| `lose_machines`, and the survey of hung writes | Stricter. "Unknown" needs its reason, and must end after the cut. The later switch first waits for a ready standby, within a limit. The survey has more keys. |
+| test_dead_readers, test_write_gaps | Their lower bounds follow the shorter lease, and they gain upper ones. |
+| test_patroni_takeover, test_scrubbing, test_tables, test_transfer, test_access, test_one_home, answering.py | They keep their cases, under new names or limits. |
+| Tests of loss, with nothing carried and `--no-repair` | They keep their situations. |
+| test_safeguards, `no_fsync` | Its script broke `one_writer` only by luck. It must now break `progress`, and a new one breaks `one_writer` by design. |
+| Seed 4293, test_refills | Five scripts replace an expected failure that was not strict, and another passes unchanged. |
+| Spin's `DELETE_PASSES_AN_OPEN_PUT` | It replaces the mutant of a rule that is gone. |
+| test_short_pauses | The refusal may come from the switch's check, with the same cause. It now asserts the outcome too. |
+| test_unfit_sites | It waits until west's Cassandra shows the change, and asserts the same. |
 
 ## Do unchanged tests still reach their situations?
 
@@ -77,37 +120,3 @@ We compared 111 of them with their runs at `35bcc30`. Three differed then: the c
 | Refused failovers | 16 | 22, of which one for a restarted keeper |
 | Rejoins that were done | 27 | 35 |
 | Switches that were done | 32 | 31 |
-
-## The later changes
-
-The second reading covers the altered and removed lines from `796ab58` to `40b9ba5`. It ran no lab.
-
-**Easier, and now strict again.** Two new files took the names test_undecided_deletes and test_voided_requests, and so deleted 20 fault cases. No author had listed that. All 20 are back, and pass unchanged.
-test_election accepted any doubt, and demands its words again. `Storage.first_try` excuses a resend of a voided write in five rules. test_excuses now shows, for two of them, that it needs both the same request and a void.
-
-| Still easier than at `796ab58` | Why, and what it leaves open |
-| --- | --- |
-| No seed reboots a keeper, nor does `lab kill`. Even a simulated power cut keeps the bookmark. | Each restart used to reach the rules for a disk that may be old. Now only scripts and the model do. We erased the bookmark at each kill in seeds 0 to 14, and seed 6 failed `progress`: its rejoin left 12 lines open, and asked for `--give-up-on`. All were `maybe_lost` writes beneath a void, and none had committed. |
-| 105 of the 200 standing seeds repair at once, and may draw one more ambush. | Only 95 keep the loss path unchanged. None runs both ways. |
-| `LOSS_PATH` pins whole folders to `carry_bytes = 0`: adoption, api, cli, deletes, drills and readiness. | That includes tests of no loss, such as the planned drills, test_rotation and test_cells, and test_fleet is pinned too. They test what they did, but no longer the default. test_all runs the drills with and without the early repair, but only `thin-link` carries. |
-| The 40 carried seeds run with `acknowledge_early`, which is now off by default. | Twenty more seeds have since been added for the default, which carries and waits. |
-| With carrying and a witness, the simulator may give up on any `maybe_lost` line beneath a void. | The manual states that cost for early puts. The excuse also covers bare and conditional ones. |
-| The simulator counts a put as committed if the journal says `APPLIED`, and leaves a `PRESUMED` one out of its check of conditions. | It takes the product's word. The rules on what clients were told still apply. The new `carried_puts_last` is off in any run with a restore, and for all puts before a void's end. |
-| With carrying, the judge's two rules for stalled writes skip each put that is small enough to be carried. | They also skip one that fell back to bare. Nothing changes at 0. |
-| The drill `stalled-replica` sets `detection_seconds` to 60, and promotes the restarted replica by hand. | The setting keeps its situation. The promotion used to need no operator, and the manual states the new cost. |
-| test_patroni no longer forbids a takeover after 5 s of silence. | That takeover is now the aim. Only a unit test holds that short pauses cause none. |
-| The test of `bench death` no longer demands that the kill fail a write. | Its clients resend behind HAProxy. Its `gap_seconds > 0` holds with no fault too, so nothing shows that the kill struck. |
-| test_haproxy_cells spreads a hot key at 50 reads a second for each server. | The shipped 1,000 is not run. |
-| test_shedding admits 500 reads beside refused writes, not 24. | Reads now have places of their own. The counts are still exact. |
-| The large run ramps its edits up for 50 s, gives store machines four cores for two, and spreads a hot key by its rate. | Its workload and machines changed after runs that were saturated. It no longer tests a cold start at the full rate, and its figures do not compare with earlier ones. |
-| Seed 4293 is an expected failure that is not strict. | It is new, and passes either way until it has a script. |
-
-| As strict, or stricter | Why |
-| --- | --- |
-| test_old_disks, test_keepers' flipped bit, test_safeguards, model/epochs.pml | Stricter. An expected failure passes, a failover needs no force, a mutant removes one safeguard, and the model drops an assumption. `MOVE_FORGOTTEN` is now part of a sound search. |
-| test_damage, test_outcomes | The bookmark replaces the file's identity. Only the case of a renamed file went. |
-| test_voided_deletes | Stricter. Two expected failures pass, with no `resolve`. The one read that it drops from the record is one that `--accept-missed-deletes` allows. |
-| `lose_machines`, and the survey of hung writes | Stricter. "Unknown" needs its reason, and must end after the cut. The later switch first waits for a ready standby, within a limit. The survey has more keys. |
-| test_dead_readers, test_write_gaps | Their lower bounds follow the shorter lease, and they gain upper ones. |
-| test_patroni_takeover, test_scrubbing, test_tables, test_transfer, test_access, test_one_home, answering.py | They keep their cases, under new names or limits. |
-| Tests of loss, with nothing carried and `--no-repair` | They keep their situations. |
