@@ -47,6 +47,8 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [one-bad-shard](one-bad-shard.md) | A dead shard leaves the other cells their caches. |
 | [quicker-detection](quicker-detection.md) | A dead or slow scribe, relay or reader is passed over sooner. |
 | [slow-auditors](slow-auditors.md) | One function chooses an auditor, and passes over a slow one. |
+| [journal-or-replication](journal-or-replication.md) | The journal stays beside the stores' replication. |
+| [quicker-takeovers](quicker-takeovers.md) | A patch that waits for a failing seed |
 
 ## The stores
 
@@ -96,6 +98,12 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [file-changes-as-notes](file-changes-as-notes.md) | A file's delete travels in its transaction. |
 | [no-conversions](no-conversions.md) | `ALTER TABLE` may change no adopted value. |
 | [gateway](gateway.md) | A gateway speaks PostgreSQL's protocol for unchanged applications. |
+| [gateway-files](gateway-files.md) | S3 on the guard's files |
+| [changes-that-run-twice](changes-that-run-twice.md) | Schema changes that run at both sites |
+| [rehearsals](rehearsals.md) | A switch without its fence |
+| [jobs](jobs.md) | A job at the writer alone |
+| [holding-requests](holding-requests.md) | Holding requests at the balancer |
+| [cells-in-status](cells-in-status.md) | Each cell in `status`, and the action that would help |
 
 ## Speed
 
@@ -128,6 +136,8 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [connections](connections.md) | What a process opens, among forty cells |
 | [shared-content](shared-content.md) | Forty cells share one Cassandra without swamping it. |
 | [fewer-calls](fewer-calls.md) | Fewer calls to the central roles, and fewer steps at rest |
+| [forty-cells-emergency](forty-cells-emergency.md) | Where forty cells' emergency spends its time |
+| [busy-pages-at-the-standby](busy-pages-at-the-standby.md) | The standby renders a busy page whose content trails. |
 
 ## Evidence
 
@@ -151,6 +161,8 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [check-of-the-basis](check-of-the-basis.md) | An independent check of the repair |
 | [changed-tests-of-0.6.0](changed-tests-of-0.6.0.md) | Which changed tests are as strict, and which are not |
 | [steady-ci](steady-ci.md) | Two pools of tests, on separate cores |
+| [check-of-carried-puts](check-of-carried-puts.md) | An independent check of carried puts |
+| [run-c](full-size/run-c.md) | The whole data and load |
 
 ## The lab
 

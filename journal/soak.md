@@ -21,4 +21,6 @@ The journal had not reached `retention.journal_records`, so its disk could not l
 
 **With a transaction left open.** A second run, at `796ab58`, kept one open at each primary. It too was stopped early to free the machine, after 82 of 120 minutes and 14 switches. Every round passed the checker.
 At minutes 10, 30, 50, 70 and 80, PostgreSQL's disk held 114, 264, 316, 365, 387 MiB, so it no longer levelled off. The busier auditor had 109, 118, 119, 123, 123 MiB ([the samples](soak/open-transaction.csv)).
-No run has lasted two hours, and none has had carried puts.
+
+**Two hours, with carried puts.** A third run, at `a13935e`, also kept a transaction open. All 22 rounds passed the checker, and all 22 switches were done ([the samples](soak/two-hours.csv)).
+At minutes 10, 30, 60, 90 and 120 the busier auditor had 109, 115, 119, 123 and 125 MiB, and east's other harness processes gained at most 4. **No disk levelled off:** PostgreSQL's held 115, 259, 350, 425 and 504 MiB, and the keeper's gained 1 a minute.

@@ -78,3 +78,16 @@ What to follow next, worst first. None has been profiled.
 ## Run B a fourth time
 
 **Question.** Do the changes that followed [run C](run-c.md) shorten the report and the repair among forty real cells? Do the readers' surveys work there, and which half of the fence is slow?
+
+It ran with [those changes](../forty-cells-emergency.md), as in `215262ac`, for 133 core-hours. **Its record was lost, so it was never judged:** the machine time ran out before we had copied it. These figures come from its log.
+
+| | Third run | Fourth |
+| --- | --- | --- |
+| Read p99 at Zipf 1.0 and 0.8, ms | 1,117 and 609 | 939 and 470 |
+| Writes that failed in ten switches | 147 | 114 |
+| The failover, with its report, s | 15.6, for 38,627 keys | 11.1, for 38,184 |
+| The survey, s | 82 | About 280 |
+
+**The readers' survey was slower than the single machine's.** We had blamed that machine's processor, but a read of an unheld page takes 0.18 s here, and forty readers had only 240 under way where it had 720. The slowest cell then needed two minutes more than the rest.
+A reader now has eight under way for each web process that it reads, which is untried at this size. We also started the old site by mistake before the survey had ended.
+The rejoin ended with no finding open and the writes were switched back, but we did not read its time, nor the fence's.

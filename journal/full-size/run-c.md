@@ -33,5 +33,5 @@ Our wrong guess was that the whole would be as quick as one cell. **Each step wa
 | The benchmark's own faults | The change |
 | --- | --- |
 | **The reads that count as `unsent` after the failover were not the site's fault,** and the survivor's 323,007 a second is too low. The benchmark encoded each dead reader's growing backlog of news twice a second, until it had no time to hear the live ones. We infer that from the code and the times. One web process's own counter showed 2.05 million reads, which is about all of its share. | A silent reader gets no news until it answers, and then only the latest of each key. |
-| One machine took 169 s to survey 600,000 keys, while the writes that the rejoin must copy piled up. | The readers make the surveys. |
+| One machine took 169 s to survey 600,000 keys, while the writes that the rejoin must copy piled up. | The readers make the surveys. [That has yet to gain anything](first-runs.md#run-b-a-fourth-time). |
 | The rows' loader grew to 5.6 GB, which it took from the page cache. | It collects its garbage after each batch. |

@@ -19,8 +19,8 @@ from siteswitch_lab.judge.record import Call, Key, Phase
 from siteswitch_lab.scale import service
 
 _KEYS_PER_CALL = 1000
-_WIDTH = 6
-"""The reads that one reader has under way. The web process beside it is serving the load meanwhile."""
+_WIDTH = 8
+"""The reads under way for each web process, which is serving the load meanwhile."""
 _READING_S, _PATIENCE_S = 10, 30
 
 
@@ -29,6 +29,7 @@ class Order(msgspec.Struct):
     site: str
     phase: Phase
     keys: list[Key]
+    width: int = _WIDTH
 
 
 class _Answer(msgspec.Struct):
@@ -41,7 +42,7 @@ class _Answer(msgspec.Struct):
 async def obey(question: dict[str, Any]) -> _Answer:
     order = msgspec.convert(question, Order)
     target = dataclasses.replace(order.target, origin=time.monotonic())
-    calls = await clients.read_each(target, order.site, order.phase, order.keys, _READING_S, _WIDTH)
+    calls = await clients.read_each(target, order.site, order.phase, order.keys, _READING_S, order.width)
     return _Answer(calls, target.now())
 
 
@@ -50,12 +51,14 @@ def sweep(folder: Folder, order: Order, readers: Collection[tuple[Key, str]]) ->
     shares, calls = defaultdict[str, list[Key]](list), list[Call]()
     for key, address in readers:
         shares[address].append(key)
+    width = _WIDTH * max(1, len(order.target.urls[order.site]) // max(1, len(shares)))
 
     async def ask(session: aiohttp.ClientSession, address: str) -> None:
         waiting = dict.fromkeys(shares[address])
         while keys := list(itertools.islice(waiting, _KEYS_PER_CALL)):
             asked = order.target.now()
-            told = await service.ask(session, address, {"sweep": msgspec.structs.replace(order, keys=keys)})
+            part = msgspec.structs.replace(order, keys=keys, width=width)
+            told = await service.ask(session, address, {"sweep": part})
             if not told or not (answer := msgspec.convert(told, _Answer)).calls:
                 return
             # No clocks are compared. Each read is given the widest span in which it can have lain.
