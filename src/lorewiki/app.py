@@ -56,7 +56,7 @@ class Lorewiki(http.Front):
         return await self._write(request, kind, name)
 
     async def _write(self, request: web.BaseRequest, kind: str, name: str) -> web.Response:
-        terms = http.write_terms(request)
+        terms = http.write_terms(request, "Lorewiki-Actor")
         if request.method == "DELETE":
             receipt, status = await self.guard.delete(kind, name, **terms), 204
         else:

@@ -320,7 +320,7 @@ def test_the_focus_outlasts_every_redraw(page, pair):
 def test_a_phone_shows_a_whole_line_of_the_report_and_a_few_of_forty_shards_problems(page, pair):
     pair.east.lose([])
     line = Finding("f1", ("page", "Atlantis"), pack(3, 7), "resurrected", ("rows",), "removed")
-    pair.east.lines.append(replace(line, written_at=1_800_000_000, action="deleted"))
+    pair.east.lines.append(replace(line, written_at=1_800_000_000, action="deleted", actor="<i>importer</i>"))
     pair.east.now.sites["west"].problems = [f"west rows {shard}: It does not answer." for shard in range(40)]
     page.set_viewport_size({"width": 360, "height": 740})
     sign_in(page, pair)
@@ -328,7 +328,7 @@ def test_a_phone_shows_a_whole_line_of_the_report_and_a_few_of_forty_shards_prob
     expect(page.get_by_text("west rows 39")).to_be_hidden()
     page.get_by_role("link", name="Report").click()
     row = page.get_by_role("row", name="Atlantis")
-    for words in ("deleted 2027-01-15 08:00:00 UTC", "the delete was applied in time"):
+    for words in ("deleted 2027-01-15 08:00:00 UTC by <i>importer</i>", "the delete was applied in time"):
         expect(row).to_contain_text(words)
     assert page.locator(".scroll").evaluate("table => table.scrollWidth <= table.clientWidth")
 

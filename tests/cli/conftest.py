@@ -11,20 +11,22 @@ class Wiki:
     def __init__(self, lab):
         self._lab = lab
 
-    def _ask(self, site, title, method, body=None):
+    def _ask(self, site, title, method, body=None, actor=None):
         url = f"{self._lab.urls(site)[0]}/pages/{quote(title, safe='')}"
         request = urllib.request.Request(url, body, {"Accept": "application/json"}, method=method)
+        if actor:
+            request.add_header("Lorewiki-Actor", actor.encode(errors="surrogateescape"))
         try:
             return urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request)
         except urllib.error.HTTPError as error:
             return error
 
-    def put(self, site, title, text):
-        with self._ask(site, title, "PUT", json.dumps({"text": text}).encode()) as response:
+    def put(self, site, title, text, actor=None):
+        with self._ask(site, title, "PUT", json.dumps({"text": text}).encode(), actor) as response:
             return response.status
 
-    def delete(self, site, title):
-        with self._ask(site, title, "DELETE") as response:
+    def delete(self, site, title, actor=None):
+        with self._ask(site, title, "DELETE", actor=actor) as response:
             return response.status
 
     def get(self, site, title):

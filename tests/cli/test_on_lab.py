@@ -7,6 +7,7 @@ import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
+from pathlib import Path
 
 
 def printed(lab, *arguments):
@@ -70,13 +71,17 @@ def test_looking_and_dry_runs_change_nothing(module_lab, module_wiki):
 def test_a_report_says_what_each_write_did_and_conflicts_are_settled_in_bulk(module_lab, module_wiki, wait_for):
     lab, wiki = module_lab, module_wiki
     talk = [f"Talk:{number}" for number in range(40)]
+    by = {"Kept": '=Café "bot", <b>', "Deleted": "the nightly cleaner"}
     assert {wiki.put("east", title, "one\ntwo") for title in ("Changed", "Deleted", "Kept")} == {201}
     wait_for(lambda: lab.run("status")[1]["at_risk_keys"] == 0)
     lab.stall("rows")
     began = datetime.now(UTC).replace(microsecond=0)
     with ThreadPoolExecutor(8) as pool:
-        assert set(pool.map(lambda title: wiki.put("east", title, "one\n2"), [*talk, "Changed", "Kept"])) == {200, 201}
-    assert wiki.delete("east", "Deleted") < 300
+        assert set(
+            pool.map(lambda title: wiki.put("east", title, "one\n2", by.get(title)), [*talk, "Changed", "Kept"])
+        ) == {200, 201}
+    assert wiki.delete("east", "Deleted", by["Deleted"]) < 300
+    assert [wiki.put("east", "Refused", "text", actor) for actor in ("x" * 256, "\udce9")] == [400, 400]
     ended = datetime.now(UTC)
     lab.kill(*(node.name for node in lab.nodes("east", "scribe")))
     assert lab.run("failover", "--to", "west", "--why", "a fire")[0] == 0
@@ -85,7 +90,14 @@ def test_a_report_says_what_each_write_did_and_conflicts_are_settled_in_bulk(mod
     actions = dict.fromkeys(talk, "created") | {"Changed": "changed", "Kept": "changed", "Deleted": "deleted"}
     assert {key: line["action"] for key, line in lines.items()} == actions
     assert all(began <= datetime.fromisoformat(line["time"]) <= ended for line in lines.values())
+    assert {key: line["actor"] for key, line in lines.items()} == dict.fromkeys(actions) | by
+    [row] = csv.DictReader(io.StringIO(printed(lab, "report", "--format", "csv", "--search", "CAFÉ")))
+    assert (row["key"], row["actor"]) == ("Kept", f"'{by['Kept']}")
+    [witness] = [Path(node["data_dir"]) for node in lab.info()["nodes"] if node["name"].startswith("witness-keeper")]
+    kept = b"".join(path.read_bytes() for path in witness.glob("*.*"))
+    assert (b"Deleted" in kept, b"nightly" in kept) == (True, False)
     table = printed(lab, "report")
+    assert "Deleted  (by the nightly cleaner)" in table
     assert "ordered an emergency move to west (a fire)" in " ".join(table.split()[:30])
     assert "42 missing the latest write" in table and "applied before anyone could read" in table
 
@@ -98,6 +110,8 @@ def test_a_report_says_what_each_write_did_and_conflicts_are_settled_in_bulk(mod
     assert rejoined["counts"]["conflict"] == 42 and "No finding is open" not in rejoined["reason"]
     assert printed(lab, "conflicts", "show", "page", "Kept", "--diff").splitlines()[-3:] == [" one", "-later", "+2"]
     assert printed(lab, "conflicts", "show", "page", "Kept") == "one\n2"
+    assert lab.run("conflicts", "show", "page", "Kept")[1]["actor"] == by["Kept"]
+    assert [one["actor"] for one in lab.run("conflicts", "list")[1]["conflicts"] if one["actor"]] == [by["Kept"]]
 
     def settle(title):
         keep = "current" if title.startswith("Talk:1") else "stranded"

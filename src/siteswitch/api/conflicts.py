@@ -77,7 +77,7 @@ class Side(Struct, omit_defaults=True):
 
 class Conflict(Struct):
     """`current` is null if the key is deleted, or has never existed here: then `current_version` is `0-0`. To resolve
-    just what is shown, pass `current_version` as `expect_version`."""
+    just what is shown, pass `current_version` as `expect_version`. `actor` is the stranded write's."""
 
     kind: str
     key: str
@@ -85,17 +85,18 @@ class Conflict(Struct):
     stranded: Side
     current: Side | None
     current_version: str
+    actor: str | None
 
 
 @routes.get("/api/conflict", "operator")
 async def conflict(call: Call, query: ConflictQuery) -> Conflict:
     """Both sides of one conflict."""
-    stranded, current = await query.read(call)
+    stranded, current, actor = await query.read(call)
     if current.payload == "missing":
         next_step = "Run `audit` to restore it. `conflicts show` without --json still prints the stranded write."
         raise Refusal(409, f"The key exists, but {call.desk.site} lacks its current body. {next_step}")
     sides = Side.of(stranded), Side.of(current) if current.payload else None
-    return Conflict(query.kind, query.key, show(stranded.version), *sides, show(current.version))
+    return Conflict(query.kind, query.key, show(stranded.version), *sides, show(current.version), actor)
 
 
 @routes.get("/api/conflict/stranded", "operator", streams=("application/octet-stream",))

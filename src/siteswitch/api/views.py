@@ -105,7 +105,7 @@ class Lagging(Struct):
 
 
 class Finding(Struct):
-    """`time` and `action` say when the write was made and what it did. They are null where only a store was seen."""
+    """`time`, `action` and `actor` are the write's, from the journal. They are null where only a store was seen."""
 
     kind: str
     key: str
@@ -116,12 +116,21 @@ class Finding(Struct):
     note: str
     time: str | None
     action: cases.Action | None
+    actor: str | None
 
     @classmethod
     def of(cls, line: cases.Finding) -> Self:
         written = _timestamp(line.written_at) if line.written_at else None
         return cls(
-            *line.key, show(line.version), line.stores, line.finding, line.state, line.note, written, line.action
+            *line.key,
+            show(line.version),
+            line.stores,
+            line.finding,
+            line.state,
+            line.note,
+            written,
+            line.action,
+            line.actor,
         )
 
 

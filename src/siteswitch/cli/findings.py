@@ -25,7 +25,7 @@ _version = click.option("--version", metavar="V", help="Which one, if the key ha
 @click.option("--format", "format_", type=click.Choice(["table", "jsonl", "csv"]), default="table")
 @click.option("--finding", type=click.Choice(get_args(FindingName)), help="Only lines with this finding.")
 @click.option("--state", type=click.Choice(get_args(FindingState)), help="Only lines in this state.")
-@click.option("--search", metavar="TEXT", help="Only keys that contain this.")
+@click.option("--search", metavar="TEXT", help="Only lines whose key or actor contains this.")
 @with_session
 def report(session: Session, operation: str | None, format_: str, **filters: str | None) -> None:
     """List every finding of a failover or an audit, totals first.
@@ -75,7 +75,7 @@ def list_(session: Session) -> None:
 
     def describe(result: Json) -> str:
         rows = [
-            (each["kind"], each["version"], each.get("time") or "-", escaping.name(each["key"]))
+            (each["kind"], each["version"], each.get("time") or "-", escaping.name(each["key"]) + wording.by(each))
             for each in result["conflicts"]
         ]
         return wording.table([("KIND", "VERSION", "TIME", "KEY"), *rows]) if rows else "There are no conflicts."

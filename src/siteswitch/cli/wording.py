@@ -244,12 +244,16 @@ def totals(report: Json) -> str:
     return "\n".join([fill(opening, 100), *(f"  {group}" for group in groups), table(rows)]).strip()
 
 
+def by(write: Json) -> str:
+    return f"  (by {escaping.name(write['actor'])})" if write.get("actor") else ""
+
+
 def finding(line: Json) -> str:
     """Columns have fixed widths, and the key comes last, so that lines can be printed as they arrive."""
     note = f"  ({escaping.name(line['note'])})" if line["note"] else ""
     when, action = line.get("time") or "-", line.get("action") or "-"
     columns = f"{line['finding']:<11}  {line['state']:<9}  {when:<20}  {action:<7}  {line['version']:<10}"
-    return f"{columns}  {','.join(line['stores']):<12}  {line['kind']:<6}  {escaping.name(line['key'])}{note}"
+    return f"{columns}  {','.join(line['stores']):<12}  {line['kind']:<6}  {escaping.name(line['key'])}{by(line)}{note}"
 
 
 FINDINGS_HEADING = finding(
@@ -261,7 +265,7 @@ FINDINGS_HEADING = finding(
 def comparison(conflict: Json) -> str:
     """What `--keep stranded` would change, as a unified diff."""
     current, stranded = conflict["current"], None if conflict["stranded"].get("deleted") else conflict["stranded"]
-    heading = [f"--- current ({conflict['current_version']})", f"+++ stranded ({conflict['version']})"]
+    heading = [f"--- current ({conflict['current_version']})", f"+++ stranded ({conflict['version']}){by(conflict)}"]
     as_text = all(side["text"] is not None for side in (current, stranded) if side)
 
     def lines(side: Json | None) -> list[str]:

@@ -1,6 +1,7 @@
 """Checks a caller's arguments. A bad one must not reach a batch, where it would fail the other callers' writes too."""
 
 import operator
+from contextlib import suppress
 from typing import Any
 
 from siteswitch.guard.errors import InvalidRequest
@@ -8,6 +9,7 @@ from siteswitch.protocol.keys import Condition
 from siteswitch.protocol.versions import NEWER_THAN_ANY, Version
 
 _MAX_VERSIONS = 10_000
+_MAX_ACTOR_BYTES = 255
 
 
 def expect(what: str, value: object, *types: type) -> None:
@@ -20,6 +22,14 @@ def items(what: str, values: Any) -> tuple[Any, ...]:
         return tuple(values)
     except TypeError as error:
         raise InvalidRequest(f"`{what}` must be a sequence, not {type(values).__name__}.") from error
+
+
+def actor(name: str | None) -> str:
+    expect("actor", name, str, type(None))
+    with suppress(UnicodeEncodeError):
+        if not name or len(name.encode()) <= _MAX_ACTOR_BYTES:
+            return name or ""
+    raise InvalidRequest(f"An actor must be at most {_MAX_ACTOR_BYTES} bytes of UTF-8.")
 
 
 def checked(condition: Condition | None) -> Condition | None:

@@ -1,4 +1,4 @@
-"""Chooses the puts whose data rides in the journal, and seals it."""
+"""Chooses the puts whose data rides in the journal, and seals that and each write's actor."""
 
 import asyncio
 import math
@@ -49,6 +49,12 @@ class Packer:
         )
         key = self._keys[self._site.stores.shard_index(revision.key)]
         return pack(key, Contents(revision, body.read() if body else b""))
+
+    async def seal_actor(self, actor: str) -> bytes:
+        """With the first shard's key, as a transaction's is. A write does not fail for want of it, and names nobody."""
+        if actor and can_carry(self._site.stores) and await self._has_key(0):
+            return sealing.seal_actor(self._keys[0], actor)
+        return b""
 
     async def _has_key(self, shard: int) -> bool:
         asking, age_s = self._asking.get(shard), clock.now() - self._asked_at.get(shard, -math.inf)

@@ -12,6 +12,7 @@ from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from typing import Any, ClassVar, NamedTuple, TypeVar
 
+from siteswitch.guard import arguments
 from siteswitch.guard.carrying import OnLoop, Row, Transactions, carry
 from siteswitch.guard.errors import InvalidRequest, OutcomeUnknown, Unavailable
 from siteswitch.protocol.transactions import MAX_BYTES, MAX_NAMES_BYTES, MAX_ROW_NAME_BYTES, MAX_ROWS, table_of
@@ -177,7 +178,7 @@ class Block:
 
 async def commit(connection: Any, on_loop: OnLoop, *, migration: bool = False, sequel: str = "") -> Version:
     try:
-        rows, wrote, tried, unverified = await _changes(connection)
+        rows, wrote, tried, unverified, actor = await _changes(connection)
         if tried and not rows and not migration:  # That no row matched is an answer that only the writer can give.
             await on_loop(Transactions.expect_writer)
             await _expect_in_time(connection)
@@ -191,7 +192,7 @@ async def commit(connection: Any, on_loop: OnLoop, *, migration: bool = False, s
         await roll_back(connection)
         raise
     if rows:
-        return await carry(_Pending(connection, len(rows)), rows, on_loop)
+        return await carry(_Pending(connection, len(rows)), rows, on_loop, actor)
     with _ending(connection):
         await query(connection, "COMMIT")
     return 0
@@ -251,6 +252,7 @@ class _Changes(NamedTuple):
     """It has run a statement that writes to an adopted table, whether or not a row matched."""
     unverified: dict[str, bool]
     """As `Adoptions.changed`, for the tables that it has written to or altered."""
+    actor: str
 
 
 async def _changes(connection: Any) -> _Changes:
@@ -258,8 +260,9 @@ async def _changes(connection: Any) -> _Changes:
                          current_setting('transaction_isolation') AS b,
                          pg_current_xact_id_if_assigned() IS NOT NULL AS c,
                          to_regproc('siteswitch_tables.vet_commit') IS NOT NULL AS d,
-                         current_setting('siteswitch.placings', true) <> '' AS e"""
-    [(watched, isolation, wrote, installed, tried)] = await query(connection, settings)
+                         current_setting('siteswitch.placings', true) <> '' AS e,
+                         convert_to(coalesce(current_setting('siteswitch.actor', true), ''), 'UTF8') AS f"""
+    [(watched, isolation, wrote, installed, tried, actor)] = await query(connection, settings)
     changes = f"SELECT * FROM siteswitch_tables.checked_rows({MAX_ROWS}, {MAX_BYTES})"
     rows = await query(connection, changes) if watched == "on" else []
     unverified = "{}"
@@ -281,7 +284,7 @@ async def _changes(connection: Any) -> _Changes:
         check_name(kind, name)
     if sum(len(name.encode()) for _, name, _ in rows) > MAX_NAMES_BYTES:
         raise InvalidRequest(f"The primary keys of a transaction's rows may have {MAX_NAMES_BYTES >> 20} MiB in all.")
-    return _Changes(rows, wrote, bool(tried), json.loads(unverified))
+    return _Changes(rows, wrote, bool(tried), json.loads(unverified), arguments.actor(actor.decode()) if rows else "")
 
 
 def check_name(kind: str, name: str) -> None:

@@ -22,6 +22,7 @@ from siteswitch.protocol.versions import Version, show
 from siteswitch.recovery.losses.accounts import expect_whole
 from siteswitch.recovery.repair.means import Means, over, repair_writer
 from siteswitch.recovery.repair.rows import keep_row
+from siteswitch.recovery.report.actors import with_actors
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.site import Site
 from siteswitch.stores.sharded import Stores
@@ -44,10 +45,12 @@ class Side(NamedTuple):
 class Sides(NamedTuple):
     stranded: Side
     current: Side
+    actor: str | None = None
+    """Of the stranded write."""
 
 
-async def _stranded(site: Site, key: Key, version: Version | None) -> tuple[Version, Revision, Payload | None]:
-    """The conflict's version as it is listed, its revision and its body."""
+async def _stranded(site: Site, key: Key, version: Version | None) -> tuple[Finding, Revision, Payload | None]:
+    """The conflict's finding, its revision and its body."""
     listed = {f.version: f for f in await site.stores.findings_of([key], "conflict")}
     chosen = sorted(one for one in listed if version in (None, one))
     if not chosen:
@@ -59,7 +62,7 @@ async def _stranded(site: Site, key: Key, version: Version | None) -> tuple[Vers
         with repair_writer(site) as writer:
             body = await Means(site, writer, site.peer).body_of(revision)
         if body or not revision.body:
-            return chosen[0], revision, body
+            return listed[chosen[0]], revision, body
     gone = f"Both sites have lost the stranded write's {'body' if revision else 'row'}, so it cannot be shown or kept."
     raise LookupError(f"{gone} Close the conflict with `conflicts resolve --keep current`.")
 
@@ -85,12 +88,13 @@ async def show_conflict(site: Site, key: Key, version: Version | None) -> Sides:
             return Side(listed, Payload(revision.data), links)
         return Side(listed, body, links, revision.data)
 
-    listed, revision, body = await _stranded(site, key, version)
-    current = await site.stores.newest(key)
+    line, revision, body = await _stranded(site, key, version)
+    [line] = await with_actors(site.stores, [line])
+    listed, current = line.version, await site.stores.newest(key)
     stranded = Side(listed, None) if revision.deleted else side(listed, revision, body or Payload())
     if not current or current.deleted:
-        return Sides(stranded, Side(current.version if current else 0, None))
-    return Sides(stranded, side(current.version, current, await _body(site.stores, current) or "missing"))
+        return Sides(stranded, Side(current.version if current else 0, None), line.actor)
+    return Sides(stranded, side(current.version, current, await _body(site.stores, current) or "missing"), line.actor)
 
 
 async def resolve(run: Run, order: operations.Resolve) -> Ended:
@@ -176,9 +180,10 @@ async def _keep_stranded(site: Site, order: operations.Resolve) -> Version:
     """Write it over the head that was checked, and no other. Returns the conflict's version."""
     key = order.key
     try:
-        kept, revision, body = await _stranded(site, key, order.version)
+        line, revision, body = await _stranded(site, key, order.version)
     except LookupError as error:
         raise Ended("refused", str(error)) from error
+    kept = line.version
     head, request = (await site.stores.heads([key])).get(key), choosing(kept)
     if await site.stores.shard(key).remembered([request]):
         return kept  # An earlier try wrote it, and ended before it could say so.

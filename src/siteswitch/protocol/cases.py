@@ -45,6 +45,9 @@ class Finding(Struct, frozen=True, array_like=True, gc=False):
     """For a conflict, the operation that is settling it."""
     restored_at: Version = 0
     """That of its loss, if the journal said."""
+    sealed_actor: bytes = b""
+    actor: str | None = None
+    """The same, once it has been opened for an operator. It is never stored."""
 
     @property
     def identity(self) -> tuple[Key, str, Version]:

@@ -80,7 +80,8 @@ def conflict_over(stranded: Version, why: str = "") -> Ending:
 def end(finding: Finding, ending: Ending) -> Finding:
     assert ending.state != "open" and (finding.state, ending.state) in TRANSITIONS, (finding, ending)
     note, stranded = ending.note or finding.note, ending.stranded or finding.stranded
-    return replace(finding, state=ending.state, note=note, stranded=stranded)
+    actor = finding.sealed_actor if stranded in (0, finding.version) else b""  # Another's write may be what waits.
+    return replace(finding, state=ending.state, note=note, stranded=stranded, sealed_actor=actor)
 
 
 def choose(conflict: Finding, epoch: int, *, kept: bool) -> Finding:
@@ -112,9 +113,9 @@ def lines_for(sightings: Iterable[Finding], known: Iterable[Finding]) -> list[Fi
 
 
 def search(lines: Iterable[Finding], text: str) -> list[Finding]:
-    """The lines whose key's name contains the text, whatever its case, and however its accented letters are spelled."""
+    """The lines whose key's name or actor contains the text, whatever its case or the spelling of its accents."""
     sought = _folded(text)
-    return [line for line in lines if not sought or sought in _folded(line.key[1])]
+    return [one for one in lines if not sought or sought in _folded(one.key[1]) or sought in _folded(one.actor or "")]
 
 
 def _folded(text: str) -> str:

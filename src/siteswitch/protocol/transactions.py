@@ -37,16 +37,17 @@ class Carried(NamedTuple):
     """Its values. They are lacking, or cut short, once both sites have verified them."""
 
 
-def intent_for(rows: Sequence[tuple[str, str, bool]]) -> Intent:
+def intent_for(rows: Sequence[tuple[str, str, bool]], sealed_actor: bytes = b"") -> Intent:
     """Each row is a kind, a name and whether it is deleted. If any is, the first must be: readers hear only of that."""
     kind, name, deleted = rows[0]
     names = zlib.compress(msgspec.msgpack.encode(rows), 1)
-    return Intent((kind, name), deleted=deleted, part=1, parts=len(rows), names=names)
+    return Intent((kind, name), deleted=deleted, part=1, parts=len(rows), names=names, sealed_actor=sealed_actor)
 
 
 def rows_of(intent: Intent) -> list[Intent]:
+    first, parts, at, actor = intent.version, intent.parts, intent.at, intent.sealed_actor
     return [
-        Intent((kind, name), intent.version + offset, deleted, part=offset + 1, parts=intent.parts, at=intent.at)
+        Intent((kind, name), first + offset, deleted, part=offset + 1, parts=parts, at=at, sealed_actor=actor)
         for offset, (kind, name, deleted) in enumerate(_decode_names(zlib.decompress(intent.names)))
     ]
 

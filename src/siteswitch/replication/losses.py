@@ -34,8 +34,10 @@ def loss_of(committed: Revision) -> Loss:
 
 
 def finding_of(loss: Loss, operation: str) -> Finding:
-    intent = loss.intent
-    return Finding(operation, intent.key, intent.version, loss.finding, ("rows",), note=transaction_note(intent))
+    intent, note = loss.intent, transaction_note(loss.intent)
+    return Finding(
+        operation, intent.key, intent.version, loss.finding, ("rows",), note=note, sealed_actor=intent.sealed_actor
+    )
 
 
 def transaction_note(intent: Intent) -> str:

@@ -1,4 +1,4 @@
-"""Seals puts' data and transactions' values, so that no keeper, the witness above all, can read them.
+"""Seals puts' data, transactions' values and writes' actors, so that no keeper, the witness above all, can read them.
 
 The keys are kept in the two sites' databases, and nowhere else.
 """
@@ -48,6 +48,15 @@ def seal_parcel(key: bytes, version: int, contents: bytes) -> bytes:
 def unseal_parcel(keys: Iterable[bytes], version: int, sealed: bytes) -> bytes | None:
     packed = _decrypt(keys, b"put %d" % version, sealed)
     return zstandard.decompress(packed) if packed else None
+
+
+def seal_actor(key: bytes, actor: str) -> bytes:
+    return _encrypt(key, b"actor", actor.encode()) if actor else b""
+
+
+def unseal_actor(keys: Iterable[bytes], sealed: bytes) -> str | None:
+    plain = _decrypt(keys, b"actor", sealed)
+    return plain.decode() if plain else None
 
 
 def _encrypt(key: bytes, name: bytes, plain: bytes) -> bytes:

@@ -86,7 +86,7 @@ export function conflicts(session) {
       field("Why (for the history)", why), choices, outcome);
   });
 
-  function choice({ kind, key, version, time }) {
+  function choice({ kind, key, version, time, actor }) {
     const id = JSON.stringify([kind, key, version]);
     const onclick = async ({ currentTarget }) => {
       chosen = id;
@@ -94,7 +94,7 @@ export function conflicts(session) {
       await show({ kind, key, version });
       detail.scrollIntoView({ block: "nearest" });
     };
-    return h("button", { onclick, "data-id": id, "aria-pressed": String(id === chosen) }, keyName(key), h("span.quiet", `${kind}, ${time ? moment(time) : version}`));
+    return h("button", { onclick, "data-id": id, "aria-pressed": String(id === chosen) }, keyName(key), h("span.quiet", `${kind}, ${time ? moment(time) : version}`, actor && [", by ", keyName(actor)]));
   }
 
   function turnTo(cursor) {

@@ -62,7 +62,8 @@ function lines(operation) {
     next.ariaDisabled = !following;
     if (found.length === 0) return h("p.quiet", "No lines match.");
     return table(["Key", "Write", "Version", "Finding", "Stores", "State"], found.map((line) => [
-      [keyName(line.key), h("span.quiet", ` ${line.kind}`)], line.time ? `${line.action ?? "made"} ${moment(line.time)}` : line.action ?? "unknown", line.version,
+      [keyName(line.key), h("span.quiet", ` ${line.kind}`)],
+      [line.time ? `${line.action ?? "made"} ${moment(line.time)}` : line.action ?? "unknown", line.actor && [" by ", keyName(line.actor)]], line.version,
       words(line.finding), line.stores.join(", "),
       [badge(line.state), h("span.quiet", ` ${line.note || (line.finding === "resurrected" && line.state === "removed" ? "the delete was applied in time" : "")}`)],
     ]));
@@ -92,7 +93,7 @@ function lines(operation) {
     h("button", { onclick: () => download("jsonl", false) }, "Export JSON Lines"),
     isFiltered() && h("button", { onclick: () => download("csv", true) }, "Export only the matches")]);
   const element = h("section.card",
-    h("div.filters", { oninput }, field("Search keys", search), field("Finding", finding), field("State", state), exports),
+    h("div.filters", { oninput }, field("Search keys and actors", search), field("Finding", finding), field("State", state), exports),
     saving, list, h("div.actions", number, previous, next));
   offerExports();
   go(starts);

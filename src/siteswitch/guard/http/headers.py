@@ -7,7 +7,7 @@ from urllib.parse import unquote_to_bytes
 
 from aiohttp import web
 
-from siteswitch.guard import Condition, parse_version, show_version
+from siteswitch.guard import Condition, arguments, parse_version, show_version
 from siteswitch.guard.http.problems import Problem
 from siteswitch.protocol.keys import MAX_NAME_BYTES
 
@@ -20,13 +20,14 @@ _TAG_LIST = re.compile(r'(?:[ \t,]*+(?:W/)?"[^"]*+")++[ \t,]*+')
 class Terms(TypedDict):
     condition: Condition | None
     idempotency_key: str | None
+    actor: str | None
 
 
 def etag(version: int) -> str:
     return f'"{show_version(version)}"'
 
 
-def write_terms(request: web.BaseRequest) -> Terms:
+def write_terms(request: web.BaseRequest, actor_header: str = "Siteswitch-Actor") -> Terms:
     """The arguments for `put` or `delete`."""
 
     def header(name: str) -> str | None:
@@ -35,6 +36,7 @@ def write_terms(request: web.BaseRequest) -> Terms:
     return {
         "condition": parse_condition(header("If-Match"), header("If-None-Match")),
         "idempotency_key": parse_idempotency_key(header("Idempotency-Key")),
+        "actor": arguments.actor(header(actor_header)),
     }
 
 

@@ -1,4 +1,4 @@
-"""Adds to a report's lines when each write was made, and whether it created, changed or deleted its key."""
+"""Adds to a report's lines when and by whom each write was made, and whether it created, changed or deleted its key."""
 
 from collections.abc import Iterable, Sequence
 
@@ -19,6 +19,6 @@ async def with_actions(rows: Rows, findings: Sequence[Finding], intents: Iterabl
         if not (intent := known.get(line.version)):
             return line
         action = "deleted" if intent.deleted else "changed" if line.version in changed else "created"
-        return replace(line, written_at=intent.at, action=action)
+        return replace(line, written_at=intent.at, action=action, sealed_actor=intent.sealed_actor)
 
     return [described(line) for line in findings]

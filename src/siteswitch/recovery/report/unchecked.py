@@ -18,6 +18,7 @@ from siteswitch.protocol.ledger import Ledger
 from siteswitch.protocol.operations import Operation
 from siteswitch.protocol.transactions import rows_of
 from siteswitch.protocol.versions import Version
+from siteswitch.recovery.report.actors import with_actors
 from siteswitch.site import Site
 from siteswitch.stores.base import Casebook
 from siteswitch.stores.casebooks import first_lines, only
@@ -28,7 +29,7 @@ _NOTE = "its shard has not been checked yet"
 def _line(operation: str, write: Intent) -> Finding:
     """Only its shard could say whether a put created or changed the key."""
     line = Finding(operation, write.key, write.version, "maybe_lost", DURABLE, note=_NOTE, written_at=write.at)
-    return replace(line, action="deleted") if write.deleted else line
+    return replace(line, action="deleted" if write.deleted else None, sealed_actor=write.sealed_actor)
 
 
 def _place(line: Finding) -> tuple[Key, str]:
@@ -50,11 +51,14 @@ class Reports:
     async def findings(
         self, id_: str | None, states: Sequence[FindingState], after: tuple[Key, str] | None, limit: int
     ) -> list[Finding]:
-        stored, unchecked = await self._sources(await self._site.stores.casebook.operation(id_) if id_ else None)
+        operation = await self._site.stores.casebook.operation(id_) if id_ else None
+        stored, unchecked = await self._sources(operation)
         lines = await stored.findings(id_, states, after=after, limit=limit, each=id_ is None) if stored else []
         start = bisect_right(unchecked, after, key=_place) if after else 0
         wanted = (line for line in unchecked[start:] if not states or line.state in states)
-        return first_lines(heapq.merge(lines, wanted, key=_place), limit)
+        lines = first_lines(heapq.merge(lines, wanted, key=_place), limit)
+        # The first shard has the actors' key, and must not hide the report while it is down.
+        return lines if operation and 0 in operation.unchecked else await with_actors(self._site.stores, lines)
 
     async def _sources(self, operation: Operation | None) -> tuple[Casebook | None, list[Finding]]:
         stores = self._site.stores
