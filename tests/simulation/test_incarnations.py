@@ -6,7 +6,8 @@ import copy
 from functools import partial
 
 import pytest
-from steps import acknowledge_early, open_as_an_earlier_release
+from steps import acknowledge_early, open_as_an_earlier_release, until
+from test_false_alarms import abandon_a_put
 
 from siteswitch.guard.admission import Admission
 from siteswitch.protocol.cases import DAMAGE
@@ -230,6 +231,31 @@ async def restart_again_while_readers_are_told(world, clients, faults, operator)
 
 def test_a_check_of_one_incarnation_does_not_admit_the_next():
     assert run_script(restart_again_while_readers_are_told, Layout()).offences == []
+
+
+async def announce_a_restart_late(world, clients, faults, operator):
+    """As by a second watcher, which stalls after its look until the journal has forgotten the restart."""
+    east, call = world.storage.sites["east"], world.network.call
+    await asyncio.sleep(3)
+    late = []
+
+    async def copy_the_first(node, message, timeout_s):
+        if isinstance(message, Announce) and not late:
+            late.append(message)
+        return await call(node, message, timeout_s)
+
+    world.network.call = copy_the_first
+    east.rows[0].restart()
+    await until(lambda: world.state().sites["east"].incarnations)
+    await until(lambda: not world.state().sites["east"].incarnations)
+    await abandon_a_put(world, clients, faults)
+    await world.ask("east-auditor-0", call("east-scribe-0", late[0], 2), 3)
+    await asyncio.sleep(15)
+    assert east.findings() == []
+
+
+def test_a_restart_that_is_announced_again_puts_no_later_write_in_doubt():
+    assert run_script(announce_a_restart_late, Layout()).offences == []
 
 
 async def restart_the_standby_while_the_writer_is_lost(restored, world, clients, faults, operator):

@@ -72,6 +72,14 @@ def test_a_write_that_its_own_site_had_deleted_is_not_listed_though_the_new_site
     assert run_script(wipe_between_a_promotion_and_its_report, Layout()).offences == []
 
 
+async def settle_only_through(last, site, cell, intents, *, with_peer):
+    """As when the later ones are in another group, and a rejoin or a failover begins between the two."""
+    some = [intent for intent in intents if with_peer or intent.version <= last]
+    await settle_absent_rows(site, cell, some, with_peer=with_peer)
+    if some != intents:
+        raise StoreError("no answer")
+
+
 async def rejoin_in_the_middle_of_a_refill(back_first, world, clients, faults, operator, collected=False):
     """West lists its first edit while it may not ask east. The second comes from east, or is made after the refill."""
     faults.loses_data = True
@@ -83,17 +91,9 @@ async def rejoin_in_the_middle_of_a_refill(back_first, world, clients, faults, o
     versions = [await write(clients, PAGE, "west") for _ in range(1 + back_first)]
     await until(lambda: versions[-1] in theirs.tables.revisions)
     await asyncio.sleep(2)
-
-    async def settle_only_the_first(site, cell, intents, *, with_peer):
-        """As when they are in different groups, and the rejoin begins between the two."""
-        some = [intent for intent in intents if with_peer or intent.version <= versions[0]]
-        await settle_absent_rows(site, cell, some, with_peer=with_peer)
-        if some != intents:
-            raise StoreError("no answer")
-
     with pytest.MonkeyPatch.context() as patch:
         if back_first:
-            patch.setattr(backlog, "settle_absent_rows", settle_only_the_first)
+            patch.setattr(backlog, "settle_absent_rows", partial(settle_only_through, versions[0]))
         rows.restore(backup)
         await until(lambda: versions[0] in rows.tables.losses)
         if not back_first:
@@ -119,6 +119,31 @@ def test_a_write_that_a_refill_lost_is_a_conflict_only_beneath_one_from_after_th
 
 def test_a_write_that_a_refill_lost_is_no_conflict_once_its_replacement_has_been_collected():
     assert holds(partial(rejoin_in_the_middle_of_a_refill, True, collected=True), Layout())
+
+
+async def fail_back_in_the_middle_of_a_refill(world, clients, faults, operator):
+    """West lists its first edit while it may not ask east, and is lost. East has the second, and then deletes it."""
+    faults.loses_data, east = True, world.storage.sites["east"]
+    [rows], [theirs] = world.storage.sites["west"].rows, east.rows
+    await asyncio.sleep(2)
+    assert (await operator.order(Failover("west"))).outcome == "done"
+    await asyncio.sleep(2)
+    backup = copy.deepcopy(rows.tables)
+    first, second = [await write(clients, PAGE, "west") for _ in range(2)]
+    await until(lambda: second in theirs.tables.revisions)
+    await asyncio.sleep(2)
+    with mock.patch.object(backlog, "settle_absent_rows", partial(settle_only_through, first)):
+        rows.restore(backup)
+        await until(lambda: first in rows.tables.losses)
+        assert (await operator.order(Failover("east"))).outcome == "done"
+    await write(clients, PAGE, deleted=True)
+    await until(lambda: second not in theirs.tables.revisions)
+    assert (await operator.order(Rejoin("west"))).outcome == "done"
+    assert [(line.version, line.state) for line in east.findings(each=True) if line.is_loss] == [(first, "removed")]
+
+
+def test_a_write_that_a_refill_lost_is_no_conflict_if_a_failover_brings_its_replacement_back():
+    assert run_script(fail_back_in_the_middle_of_a_refill, Layout()).offences == []
 
 
 async def miss_a_row_before_the_restore_is_announced(world, clients, faults, operator):

@@ -31,6 +31,16 @@ def _unwatched_ms(site: Site) -> float:
     return 3_000 * marks_every_s(len(site.stores.cells))
 
 
+def _passed(marks: dict[Lane, Version]) -> Version:
+    """The journal forgets the incarnations that were announced up to here."""
+    return min(marks.get("rows", 0), marks.get("tombstones", 0))
+
+
+def is_outdated(term: Term, call: Announce) -> bool:
+    """Announcing a life again would put in doubt each write that has been sent to it since."""
+    return not call.gone_back and _passed(term.state.sites[call.site].marks) >= call.outdated_at
+
+
 def announce(term: Term, call: Announce) -> Version:
     before, version = term.state.sites[call.site], term.amend()
     news = before.incarnations.get(call.shard, Incarnation(call.life, version))
@@ -82,7 +92,7 @@ class Watermarks:
         reports |= {shard: (marks, term.last.elapsed_ms) for shard, marks in shards.items()}
         before = term.state.sites[call.site]
         lowest: dict[Lane, Version] = {lane: min(one.get(lane, 0) for one, _ in reports.values()) for lane in LANES}
-        passed = min(lowest["rows"], lowest["tombstones"])
+        passed = _passed(lowest)
         incarnations = {s: new for s, new in before.incarnations.items() if passed < max(new.announced, new.owed)}
         changes = {
             "marks": lowest,

@@ -93,7 +93,7 @@ async def admit(site: Site, cell: Cell) -> Record:
     """
     journal = site.journal
     while True:
-        state, record = journal.state, await cell.rows.record()
+        state, seen, record = journal.state, journal.tip.last, await cell.rows.record()
         await take_into_history(site, cell, record)
         if is_admitted(record, state, site.name, cell.index):
             return record
@@ -103,7 +103,11 @@ async def admit(site: Site, cell: Cell) -> Record:
         gone_back = fallen or await search.lacks_any(journal.tip.safe)
         if not (gone_back or record.admitted) and _is_standby_without_scribe(site, state, record, cell):
             await cell.rows.admit_readers(record.life)
-        version = await journal.amend(Announce(site.name, cell.index, record.life, gone_back))
+        news = state.sites[site.name].incarnations.get(cell.index)
+        outdated_at = news.announced if news and news.life == record.life else seen + 1
+        if not (version := await journal.amend(Announce(site.name, cell.index, record.life, gone_back, outdated_at))):
+            await journal.survey()
+            continue
         if not gone_back and (gone_back := await search.lacks_any(version, open_too=True)):
             version = await journal.amend(Announce(site.name, cell.index, record.life, gone_back))
         if gone_back:
