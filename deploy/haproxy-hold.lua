@@ -1,14 +1,15 @@
 -- Holds requests during a planned switch. haproxy-hold.cfg loads it.
 
-local held_by, held_until = nil, 0
+local held_by, held_until, moves = nil, 0, 0
 
 local function now()
     local time = core.now()
     return time.sec + time.usec / 1e6
 end
 
-core.register_action("hold", { "http-req" }, function()
+core.register_action("hold", { "http-req" }, function(txn)
     while now() < held_until do core.msleep(5) end
+    txn:set_var("txn.moves", moves)
 end)
 
 -- The hold ends by itself with the allowed pause, should no controller be left to end it.
@@ -33,7 +34,12 @@ end
 core.register_action("resume", { "http-req" }, function(txn)
     if held_by == txn:get_var("txn.operation") then
         local writer = txn:get_var("txn.writer")
-        if writer and now() < held_until then route_to(writer) end
+        if writer and now() < held_until then
+            route_to(writer)
+            moves = moves + 1
+            txn:set_var("proc.moves", moves)
+            txn:unset_var("proc.moved_at")
+        end
         held_by, held_until = nil, 0
     end
 end)

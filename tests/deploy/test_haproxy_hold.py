@@ -19,6 +19,14 @@ class Web(BaseHTTPRequestHandler):
         """A check that never ends leaves the balancer's opinion as it is."""
         self.rfile.read()
 
+    def do_DELETE(self):
+        """A write that the fence overtakes."""
+        self.server.under_way.set()
+        self.server.fenced.wait(60)
+        self.send_response(307)
+        self.send_header("Location", f"http://other-site{self.path}")
+        self.end_headers()
+
     def do_PUT(self):
         self.send_response(200)
         self.end_headers()
@@ -26,8 +34,8 @@ class Web(BaseHTTPRequestHandler):
 
 
 class Balancer:
-    def __init__(self, url, socket):
-        self._url, self._socket = url, socket
+    def __init__(self, url, socket, under_way, fenced):
+        self._url, self._socket, self.under_way, self.fenced = url, socket, under_way, fenced
 
     def tell(self, when, writer="east", secret=SECRET, **order):
         order = {"type": "switch", "max_pause_s": 60.0} | order
@@ -36,18 +44,19 @@ class Balancer:
         command = ["curl", "-s", "--noproxy", "*", "--unix-socket", self._socket, f"http://localhost/{secret}"]
         return int(subprocess.check_output([*command, "-d", event, *options]))
 
-    def write(self):
-        return subprocess.Popen(["curl", "-s", "-X", "PUT", self._url], stdout=subprocess.PIPE, text=True)
+    def write(self, method="PUT"):
+        return subprocess.Popen(["curl", "-s", "-X", method, self._url], stdout=subprocess.PIPE, text=True)
 
 
 @pytest.fixture
 def balancer(haproxy, monkeypatch):
     monkeypatch.setenv("SITESWITCH_HOLD_SECRET", SECRET)
     with ExitStack() as stack:
-        ports = {}
+        ports, under_way, fenced = {}, threading.Event(), threading.Event()
         for site in ("east", "west"):
             server = stack.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), Web))
             server.site, ports[site] = site, server.server_port
+            server.under_way, server.fenced = under_way, fenced
             threading.Thread(target=server.serve_forever).start()
             stack.callback(server.shutdown)
         socket = f"{stack.enter_context(tempfile.TemporaryDirectory(dir='/tmp'))}/hold"  # Its path must be short.
@@ -59,7 +68,25 @@ def balancer(haproxy, monkeypatch):
                 text = text.replace(f"web-0.{site}.example.org:8000", f"127.0.0.1:{port}")
             return text.replace("PATCH DELETE\n", "PATCH DELETE\n    http-request lua.hold if writes\n")
 
-        yield Balancer(haproxy("haproxy.cfg", edit), socket)
+        yield Balancer(haproxy("haproxy.cfg", edit), socket, under_way, fenced)
+
+
+@pytest.mark.parametrize("redirected_first", [True, False])
+def test_one_write_that_the_fence_overtook_sends_no_other_to_the_old_site(balancer, redirected_first):
+    def redirect():
+        balancer.fenced.set()
+        overtaken.communicate(timeout=30)
+
+    assert balancer.tell("resume") == 204  # It has started.
+    overtaken = balancer.write("DELETE")
+    assert balancer.under_way.wait(30)
+    assert balancer.tell("pause") == 204
+    if redirected_first:
+        redirect()
+    assert balancer.tell("resume", "west") == 204
+    if not redirected_first:
+        redirect()
+    assert balancer.write().communicate(timeout=30)[0] == "west"
 
 
 def test_writes_wait_and_then_go_to_the_site_that_the_hook_names(balancer):
