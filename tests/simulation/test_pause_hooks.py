@@ -10,6 +10,7 @@ from steps import until, write
 from siteswitch.config import Hook
 from siteswitch.controller import hooks
 from siteswitch.protocol.operations import Abort, Failover, Rehearse, Switch
+from siteswitch.runtime import clock
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
 
@@ -72,6 +73,28 @@ async def lose_the_controller_while_holding(world, clients, faults, operator):
     world.config.hooks.clear()
 
 
+async def count_the_hold_that_nobody_tended(world, clients, faults, operator):
+    log = install(world, hold=("pause", 2, True, 0), release=("resume", 0, True, 0))
+    order = asyncio.create_task(operator.order(Switch("west")))
+    await until(lambda: log)
+    held_at = clock.now()
+    await asyncio.sleep(1.5)
+    world.kill("west-controller-0")
+    await asyncio.sleep(5)
+    world.start("west-controller-0")
+    await until(lambda: log[-1][0] == "release")
+    held_s = clock.now() - held_at
+    assert (await order).write_pause_seconds == pytest.approx(held_s, abs=0.5)
+    world.config.hooks.clear()
+
+
+async def rehearse_a_slow_release(world, clients, faults, operator):
+    install(world, release=("resume", 8, True, 0))
+    rehearsal = await operator.order(Rehearse("west", max_pause_s=4))
+    world.config.hooks.clear()
+    assert (rehearsal.outcome, "more than the 4 s allowed" in rehearsal.reason) == ("needs_attention", True)
+
+
 async def take_long(world, clients, faults, operator):
     install(world, warm=("before", 70, True, 0))
     switch = await operator.order(Switch("west"), 200)
@@ -93,6 +116,16 @@ async def rehearse_a_failing_hook(world, clients, faults, operator):
     world.config.hooks.clear()
 
 
-@pytest.mark.parametrize("script", [hold, lose_the_controller_while_holding, take_long, rehearse_a_failing_hook])
+@pytest.mark.parametrize(
+    "script",
+    [
+        hold,
+        lose_the_controller_while_holding,
+        count_the_hold_that_nobody_tended,
+        take_long,
+        rehearse_a_failing_hook,
+        rehearse_a_slow_release,
+    ],
+)
 def test_hooks(script):
     assert run_script(script, Layout()).offences == []

@@ -43,6 +43,9 @@ async def rehearse(run: Run, order: operations.Rehearse, observer: Observer, fir
     if observer.jobs.at(state.writer) and not observer.jobs.at(site.name):
         happened = f"{state.writer} has jobs, and none would take over at {site.name}."
         return Ended("needs_attention", happened, f"Start each there with `run --site {site.name}`.")
+    if pause_s > (allowed_s := min(order.max_pause_s, MAX_PAUSE_S)):
+        happened = f"With its hooks a switch would pause for {pause_s:.2f} s, more than the {allowed_s:g} s allowed."
+        return Ended("needs_attention", happened, "Move the slow work to a `before` or an `after` hook.")
     passed = (
         f"{site.name} took each kind of write, caught up, and read {counted(compared, 'key')} as {state.writer} does"
     )
