@@ -15,7 +15,7 @@ import msgspec
 import pytest
 
 from siteswitch.api.routing import Refusal
-from siteswitch.protocol.operations import Switch
+from siteswitch.protocol.operations import HookResult, Step, Switch
 from siteswitch.stores.base import StoreError
 
 SWITCH = "switch", "--to", "west"
@@ -37,6 +37,23 @@ def test_each_outcome_has_its_exit_code(pair, outcome, code):
     pair.west.outcome = outcome
     exit_code, result, _ = pair.run("--json", "--yes", *SWITCH)
     assert (exit_code, result["outcome"]) == (code, outcome)
+
+
+def test_a_switch_that_holds_requests_shows_those_hooks_and_each_steps_whole_time(pair):
+    scripted, looks = pair.west.watch, []
+
+    async def watch(id_, *arguments):
+        looks.append(id_)
+        pair.west.outcome = "done" if len(looks) > 2 else None
+        operation = await scripted(id_, *arguments)
+        operation.steps = [Step("hold requests", 7 if operation.outcome else 0)]
+        operation.hooks = [HookResult("balancer", "pause", True, 7, "HTTP 204")]
+        return operation
+
+    pair.west.watch = watch
+    progress = pair.run("--yes", "--via", "west", *SWITCH)[2]
+    assert "7.00 s  hold requests" in progress
+    assert "pause hook balancer: 7.00 s, HTTP 204" in progress
 
 
 def test_without_a_terminal_nothing_is_sent(pair):

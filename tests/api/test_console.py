@@ -9,7 +9,7 @@ from siteswitch.cli import wording
 from siteswitch.operations.conflicts import Side, Sides
 from siteswitch.payload import Payload
 from siteswitch.protocol.cases import Advice, CellStatus, Finding
-from siteswitch.protocol.operations import Audit, Failover, Operation, Rejoin, Step, Switch
+from siteswitch.protocol.operations import Audit, Failover, Operation, Reconcile, Rejoin, Step, Switch
 from siteswitch.protocol.versions import pack
 from siteswitch.stores.base import StoreError
 
@@ -505,6 +505,14 @@ def test_a_lag_does_not_turn_the_switch_button_off(page, pair):
     expect(dialog).to_contain_text("The script says refused.", timeout=30_000)
     dialog.get_by_label("Type west").fill("west")
     expect(dialog.get_by_role("button", name="Switch to west")).to_be_enabled()
+
+
+def test_a_repair_that_ended_nothing_counts_nothing(page, pair):
+    steps = [Step("repair", 1, 0, 50)]
+    pair.east.operations["r1"] = Operation("r1", Reconcile(), "oncall", 0, steps=steps, outcome="needs_attention")
+    open_screen(page, pair, "History")
+    expect(page.locator(".steps li > span").first).to_have_text("Repair 0 of 50", timeout=30_000)
+    assert wording.step(asdict(steps[0])).endswith("repair: 0 of 50")
 
 
 def test_a_step_names_what_it_waits_for(page, pair):

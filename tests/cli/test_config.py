@@ -56,6 +56,7 @@ def complaint(tmp_path, *changes):
         ("https://s3.west", "http://s3.west", "`places.west.blobs` would be reached without TLS."),
         ("format = 1", "format = 1\nretention.revisions = 9999999999", "`retention.revisions`"),
         ("format = 1", "format = 1\nslices = 1000000", "`slices`"),
+        ("format = 1", "format = 1\nslices = 1.5", "`slices`: Expected a whole number"),
         ("format = 1", 'format = "1"', "`format` is a number. Write it without quotes."),
         ("format = 1", "format = 2", "`format` cannot be 2. Use one of: 1."),
         ('first_writer = "east"', 'first_writer = "witness"', "`first_writer` must be one of east, west"),

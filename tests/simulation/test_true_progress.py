@@ -39,6 +39,7 @@ async def drain_behind_a_lag(world, clients, faults, operator):
         await asyncio.sleep(4)
         assert (await running_step(world)).waiting_for == "west's blobs"
     assert not any(step.waiting_for for step in (await switch).steps)
+    assert [step.name for step in (await switch).steps if step.total] == ["drain"]
 
 
 @pytest.mark.parametrize("script", [repair_nothing_and_then_all, drain_behind_a_lag])

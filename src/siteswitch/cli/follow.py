@@ -83,7 +83,7 @@ class _Progress:
         if self._quiet:
             return
         steps = operation["steps"]
-        past_steps = operation["outcome"] or any(hook["when"] != "before" for hook in operation["hooks"])
+        past_steps = operation["outcome"] or any(hook["when"] in ("after", "abort") for hook in operation["hooks"])
         running = [] if past_steps else steps[-1:]
         self._show_hooks(operation, "before")
         for step in steps[self._finished : len(steps) - len(running)]:
@@ -92,7 +92,7 @@ class _Progress:
         for step in running:
             if self._live or time.monotonic() - self._logged > _LOG_EVERY_S:
                 self._write(wording.step(step, running=True), final=not self._live)
-        self._show_hooks(operation, "after", "abort")
+        self._show_hooks(operation, "pause", "resume", "after", "abort")
 
     def _show_hooks(self, operation: Json, *moments: str) -> None:
         for line in (wording.hook(hook) for hook in operation["hooks"] if hook["when"] in moments):

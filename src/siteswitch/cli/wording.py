@@ -8,6 +8,7 @@ from textwrap import fill, indent
 
 from siteswitch import escaping
 from siteswitch.cli.outcome import Json
+from siteswitch.protocol.operations import REPAIR
 
 _PROBLEMS_SHOWN = _CELLS_SHOWN = 5
 _STALLED_S = 5
@@ -50,7 +51,7 @@ def table(rows: Sequence[Sequence[str]]) -> str:
 def step(step: Json, running: bool = False) -> str:
     done, total = step["done"], step["total"]
     line = f"  {duration(step['seconds']):>8}  {step['name']}"
-    if done:
+    if done or (total and step["name"] == REPAIR and not running):
         line += f": {done:,} of {total:,}" if total else f": {done:,}"
     elif total and running:
         line += f": {total:,} to go"

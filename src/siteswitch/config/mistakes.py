@@ -74,5 +74,6 @@ def _worded(value: Any, expected: Any, key: str, error: msgspec.ValidationError)
         return f"`{key}` must be {hint}."
     if get_origin(expected) is list:
         return f"`{key}` must be a list. Write it in [brackets], or as [[{key}]] if it holds tables."
-    message = str(error).replace("`object`", "a table").replace("`str`", "text in quotes").replace("`int`", "a number")
+    message = str(error).replace("`object`", "a table").replace("`str`", "text in quotes")
+    message = message.replace("`int`", "a whole number")
     return f"`{key}`: {message}." if key else f"{message}."

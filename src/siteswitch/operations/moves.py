@@ -104,7 +104,8 @@ async def follow(
         for step in progress.steps:
             if all(step != known.name for known in run.operation.steps):
                 run.step(step)
-        run.advance(0, progress.behind or None)
+        if progress.step == operations.DRAIN:
+            run.advance(0, progress.behind or None)
         run.wait_for(progress.waiting_for and f"{run.site.name}'s {progress.waiting_for}")
         if progress.outcome:
             break

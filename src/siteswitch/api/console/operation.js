@@ -36,7 +36,8 @@ function outlook(id, { seconds, done, total }) {
 function stepRow(step, running, budget, id) {
   const { name, seconds, done, total } = step;
   const left = running ? outlook(id, step) : "";
-  const amount = done && total ? `${count(done)} of ${count(total)}${left}` : done ? count(done) : total && running ? `${count(total)} to go${left}` : "";
+  const counted = done > 0 || (name === "repair" && !running);
+  const amount = counted && total ? `${count(done)} of ${count(total)}${left}` : done ? count(done) : total && running ? `${count(total)} to go${left}` : "";
   return h(running ? "li.now" : "li",
     h("span", capital(name), h("span.quiet", amount && ` ${amount}`, running && step.waiting_for && ` (waiting for ${step.waiting_for})`)),
     meter(budget ? seconds / budget : total ? done / total : Number(!running)),
