@@ -3,7 +3,7 @@
 import pytest
 
 from siteswitch.protocol.findings import End
-from siteswitch.protocol.journal import LANES, Intent, Loss
+from siteswitch.protocol.journal import LANES, UNCONFIRMED, Intent, Loss
 from siteswitch.protocol.keys import Body, Condition, Head, Link, Result, Revision, Verdict, Write
 from siteswitch.protocol.requests import replaying
 from siteswitch.protocol.trust import RolledBack, Verified
@@ -637,3 +637,19 @@ async def test_a_shard_that_has_gone_backwards_retires_nothing_until_it_is_whole
     for lane in ("rows", "tombstones"):
         await rows.advance(lane, None, 0, v(5))
     assert await rows.retire(0, v(9), 1, 10) == 1
+
+
+async def test_losing_one_presumed_try_leaves_the_others_of_its_request(writer):
+    tries = [Intent(A, v(n), request=b"sent", origin=0 if n == 2 else UNCONFIRMED) for n in (1, 2, 4)]
+    await writer.apply([*tries, Intent(A, v(3), deleted=True)])
+    await writer.strand([Loss(tries[2], certain=True)])
+    assert (await commit(writer, revision(A, 5), request=b"sent")).result == Result.DUPLICATE
+    await writer.strand([Loss(tries[0], certain=True)])
+    assert await commit(writer, revision(A, 6), request=b"sent") == Verdict(Result.DUPLICATE, v(2))
+
+
+async def test_a_page_of_requests_has_every_try_of_each(rows):
+    await rows.apply([Intent(A, v(2), request=b"a"), Intent(A, v(1), request=b"a", origin=UNCONFIRMED)])
+    await rows.apply([Intent(B, v(3), request=b"b")])
+    assert await rows.requests(b"", 1) == [(b"a", v(1), UNCONFIRMED), (b"a", v(2), v(2))]
+    assert await rows.requests(b"a", 1) == [(b"b", v(3), v(3))]

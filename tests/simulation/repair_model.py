@@ -97,7 +97,7 @@ class World(NamedTuple):
         rows = MemoryRows()
         rows.tables.revisions = {revision.version: revision for revision in self.live}
         rows.tables.versions = {KEY: list(rows.tables.revisions)}
-        rows.tables.requests = {r.request: (r.origin or r.version, 0, r.version) for r in self.live if r.request}
+        rows.tables.requests = {r.request: {r.version: (r.origin or r.version, 0)} for r in self.live if r.request}
         rows.tables.losses = {loss.intent.version: loss for loss in self.losses}
         return rows
 
