@@ -35,3 +35,9 @@ Our wrong guess was that the whole would be as quick as one cell. **Each step wa
 | **The reads that count as `unsent` after the failover were not the site's fault,** and the survivor's 323,007 a second is too low. The benchmark encoded each dead reader's growing backlog of news twice a second, until it had no time to hear the live ones. We infer that from the code and the times. One web process's own counter showed 2.05 million reads, which is about all of its share. | A silent reader gets no news until it answers, and then only the latest of each key. |
 | One machine took 169 s to survey 600,000 keys, while the writes that the rejoin must copy piled up. | The readers make the surveys. [That has yet to gain anything](first-runs.md#run-b-a-fourth-time). |
 | The rows' loader grew to 5.6 GB, which it took from the page cache. | It collects its garbage after each batch. |
+
+## The repeat, and run D
+
+Neither was made. The first run and the smaller ones used all the machine time that we had, and a whole run C needs about 800 core-hours.
+So [the changes that it led to](../forty-cells-emergency.md) have not been tried at this size, and nothing has run on 1,000 machines since this release's work began.
+Our mistake was to size the run's time from one cell. A next one should allow 45 minutes, four cores for a primary and four web processes for a cell.
