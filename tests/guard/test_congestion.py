@@ -1,6 +1,7 @@
 """The window for clients' bodies, before stores that behave in different ways, on virtual time."""
 
 import asyncio
+import random
 
 import pytest
 
@@ -54,3 +55,9 @@ def test_one_stall_fails_nothing(stored):
 
 def test_a_store_that_is_always_slow_is_not_held_to_one_body_at_a_time(stored):
     assert stored(lambda: asyncio.sleep(1), 20) > 0.8 * 600
+
+
+def test_a_few_late_answers_among_many_timely_ones_fail_nothing(stored):
+    """As from forty Cassandra nodes, some still compiling their code, just after the first switch."""
+    dice = random.Random(0)
+    assert stored(lambda: asyncio.sleep(dice.uniform(*(0.9, 1.5) if dice.random() < 0.05 else (0.02, 0.4))), 50) == 1500

@@ -2,7 +2,7 @@
 
 import asyncio
 import socket
-from collections import Counter
+from collections import Counter, deque
 from contextlib import ExitStack
 from types import SimpleNamespace
 
@@ -70,6 +70,17 @@ def test_writes_that_are_stuck_at_a_store_take_no_place_from_others(skip):
         assert admitted(front, "write", held, 100) == 100
         skip(2)
         assert admitted(front, "write", held, 100) == 64
+
+
+def test_a_process_on_a_busy_machine_refuses_none_of_a_light_load(skip):
+    front, in_hand = Waiting(None, "east"), deque()
+    skip(5)
+    for _ in range(600):  # 60 writes a second, of 1.4 s each.
+        assert (limiter := front.limiter(write=True))
+        in_hand.append(limiter.live())
+        if len(in_hand) > 84:
+            in_hand.popleft().end()
+        skip(1 / 60)
 
 
 @pytest.mark.parametrize(

@@ -1,8 +1,8 @@
 """A window for the bodies that clients are writing to one store.
 
 A store that is given too many at once shares its time among them, until all time out and none is stored. So those that
-it cannot take wait here instead. The window has no limit until the store is late,
-and a stall counts only if it recurs.
+it cannot take wait here instead. The window has no limit until the store is late. A stall counts only if it recurs, and
+a straggler not at all.
 """
 
 import asyncio
@@ -31,7 +31,7 @@ class Congestion:
         self._judged_at = self._pressed_at = -math.inf
         self._answered_at = self._stall_ended_at = -math.inf
         self._was_late = False
-        self._rank = 0
+        self._rank = self._begun = 0
 
     @contextlib.asynccontextmanager
     async def turn(self, size: int) -> AsyncIterator[None]:
@@ -39,12 +39,13 @@ class Congestion:
             yield
             return
         await self._enter()
-        began, alone = clock.now(), self._window.running == 1
+        self._begun += 1
+        began, number, alone = clock.now(), self._begun, self._window.running == 1
         try:
             yield
         except StoreError:
             if clock.now() - began > _LATE_S:  # A store that is down fails at once.
-                self._late(began, clock.now() - began)
+                self._late(number, began, clock.now() - began)
             raise
         else:
             took_s = max(0, clock.now() - began - size / SLOWEST_BYTES_PER_S)
@@ -53,7 +54,7 @@ class Congestion:
                 self._stall_ended_at = clock.now()
             self._answered_at = clock.now()
             if took_s > self._own_s + _LATE_S:
-                self._late(began, took_s - self._own_s)
+                self._late(number, began, took_s - self._own_s)
             elif began >= self._judged_at:
                 self._was_late = False
                 if self._window.is_full:
@@ -74,9 +75,13 @@ class Congestion:
         except TimeoutError:
             raise Busy("it is overloaded") from None
 
-    def _late(self, began: float, late_s: float) -> None:
+    def _is_straggler(self, number: int) -> bool:
+        """More of the requests since have ended than are in hand, so it took over twice as long as they do."""
+        return self._begun - number > 2 * (self._window.running - 1)
+
+    def _late(self, number: int, began: float, late_s: float) -> None:
         """Requests that began before the last verdict say nothing new. One stall makes only one."""
-        if began >= self._judged_at:
+        if began >= self._judged_at and not self._is_straggler(number):
             stalled = began < self._stall_ended_at or clock.now() - self._answered_at > _LATE_S
             if self._was_late or not stalled:
                 self._window.limit = max(1, min(self._window.limit, self._window.running) / max(2, late_s / _LATE_S))

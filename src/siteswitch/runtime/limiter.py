@@ -25,6 +25,9 @@ T = TypeVar("T")
 _JAMMED_S = 1.5
 _ALWAYS_ADMITTED = 17
 """So that one stuck request jams nothing, and a store that has recovered is noticed."""
+_PLACE_S = _JAMMED_S / 2
+"""A request counts against a processor for only so long, which is longer than any takes in a flood. After that it is
+waiting for a store or a busy machine, and refusing others would not hasten it."""
 _SLOW_S = _JAMMED_S / 3
 """Beyond the store's quickest answer."""
 _FIRST_TIMES, _WIDEST_TIMES = 4, 16
@@ -87,9 +90,8 @@ class Limiter:
             return self._are_answers_late()
         if not self._is_late():
             return False
-        # One that is overdue is waiting for a store, and must not take the place of another shard's request.
-        now, newest_first = clock.now(), reversed(self._late_at.values())
-        return next(islice(newest_first, self._always_admitted - 1, None)) > now
+        newest_first = reversed(self._late_at.values())
+        return next(islice(newest_first, self._always_admitted - 1, None)) - _JAMMED_S + _PLACE_S > clock.now()
 
     def _are_answers_late(self) -> bool:
         now = clock.now()
