@@ -2,7 +2,9 @@
 
 import asyncio
 from collections import Counter
+from functools import partial
 
+import pytest
 from steps import until, write
 
 from siteswitch.journal.client import Journal
@@ -212,3 +214,27 @@ async def rejoin_after_every_key_was_edited(world, clients, faults, operator):
 
 def test_conflicts_share_their_calls_to_the_database():
     assert run_script(rejoin_after_every_key_was_edited, Layout(), 0).offences == []
+
+
+async def rejoin_beside_a_starved_shard(silent_s, world, clients, faults, operator):
+    files = dict(zip(PAGES, FILES, strict=False))
+    with faults.lagging("rows", 60):
+        await put_all(clients, FILES)
+        await asyncio.gather(*(write(clients, page, links=(file,)) for page, file in files.items()))
+        await fail_over(faults, operator)
+    await asyncio.sleep(3)
+    west = world.storage.sites["west"]
+    stuck = {key for key in (*files, *FILES) if 3 in (key_hash(key) % 4, key_hash(files.get(key, key)) % 4)}
+    rejoin = asyncio.create_task(operator.order(Rejoin("east"), 400))
+    for _ in range(8 // silent_s):
+        with faults.hung([west.servers["rows"][3], west.servers["casebook"][3]]):
+            await asyncio.sleep(silent_s)
+        await asyncio.sleep(0.001)
+    assert {line.key for line in west.findings() if line.state == "open"} == stuck
+    await rejoin
+    assert (await operator.order(Rejoin("east"), 100)).counts == {"restored": 2 * len(FILES)}
+
+
+@pytest.mark.parametrize("silent_s", [2, 8], ids=["answers late", "times out"])
+def test_a_starved_shard_delays_only_its_own_keys_and_the_pages_that_list_them(silent_s):
+    assert run_script(partial(rejoin_beside_a_starved_shard, silent_s), Layout(shards=4), 0).offences == []

@@ -1,5 +1,6 @@
 """Has each cell's auditor go over its open findings, and adds up what they say. No cell waits for another's stores."""
 
+import asyncio
 from collections import Counter
 from collections.abc import Collection, Iterable
 from functools import partial
@@ -46,6 +47,7 @@ class Repairs:
         """The cells that may have losses with no finding, and why."""
         self.failure = ""
         """The last that left a finding open."""
+        self._to_list: set[int] = set()
         self._done: dict[Share, int] = {}
         self._total = self._done_before = 0
 
@@ -53,6 +55,19 @@ class Repairs:
         """Lines by state, in the cells that answer. With no operations named, conflicts count as they are listed."""
         cells = [cell.index for cell in self._site.stores.cells]
         return sum(await together(self._count(cell, id_) for id_ in operations for cell in cells), Counter[str]())
+
+    async def any_open(self) -> bool:
+        """It waits for no cell once another has said so."""
+        counting = [asyncio.create_task(self._count(cell.index)) for cell in self._site.stores.cells]
+        try:
+            while not any(task.done() and task.result()["open"] for task in counting):
+                if not (pending := [task for task in counting if not task.done()]):
+                    return False
+                await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+            return True
+        finally:
+            for task in counting:
+                task.cancel()
 
     async def _count(self, cell: int, operation: str | None = None) -> Counter[str]:
         states = Counter[str]()
@@ -68,7 +83,9 @@ class Repairs:
 
     async def repair_all(self, *, give_up: bool = False, only_with_peer: bool = False) -> None:
         """Go on until a pass ends no finding, since one key may wait for another that it lists."""
-        await together(self._list(cell) for cell in self._site.stores.cells if cell.index not in self.passed_over)
+        self._to_list = set(range(len(self._site.stores.cells))) - self.passed_over.keys()
+        if give_up:  # Any row may list a key whose loss another cell has yet to list.
+            await together(map(self._list, self._site.stores.cells))
         while True:
             asked = set(self.peer_cells)
             before, left = await self._pass(give_up=give_up, only_with_peer=only_with_peer)
@@ -78,6 +95,9 @@ class Repairs:
             await self._pass(give_up=give_up, unlink=True)
 
     async def _list(self, cell: Cell) -> None:
+        if cell.index not in self._to_list:
+            return
+        self._to_list.remove(cell.index)
         self.unlisted.pop(cell.index, None)
         try:
             await self._await_whole(cell)
@@ -108,11 +128,13 @@ class Repairs:
 
         async def in_cell(cell: int) -> tuple[int, int]:
             """A cell that has made headway goes on, rather than wait for one that may be stuck."""
+            unfinished.add(cell)
+            await self._list(site.stores.cells[cell])
             if not (before := (await self._count(cell))["open"]):
+                unfinished.remove(cell)
                 return 0, 0
             run.step(REPAIR)
             self._total += before
-            unfinished.add(cell)
             last, left = before, await go_over(cell)
             unfinished.remove(cell)
             while unfinished and 0 < left < last and (cell in self.peer_cells or not only_with_peer):

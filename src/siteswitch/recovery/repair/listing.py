@@ -4,9 +4,8 @@ A page and its files are repaired side by side, often by different auditors. So 
 while a key that it lists has an open finding, and nothing is read meanwhile.
 """
 
-import contextlib
 import math
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Container, Iterable, Sequence
 from itertools import chain
 from typing import NamedTuple
 
@@ -17,7 +16,6 @@ from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import batches
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.tasks import Signal, each, together
-from siteswitch.stores.base import Rows
 from siteswitch.stores.cell import Cell
 from siteswitch.stores.sharded import Stores
 from siteswitch.stores.wholeness import unmet_links, verified
@@ -59,19 +57,25 @@ def _by_cell(stores: Stores, listings: Iterable[Listing]) -> dict[int, list[Link
 
 
 class WaitingRoom:
+    """Each cell that holds a listed key is asked at its own pace, so a slow one delays only the rows that need it."""
+
     def __init__(self, stores: Stores, conclude: Callable[[Sequence[Finding], int], Awaitable[None]]) -> None:
         """`conclude` is given the findings that have ended, and the number of those that have been dealt with."""
         self._stores, self._conclude = stores, conclude
-        self._new: list[Listing] = []
-        self._waiting: dict[Key, list[Listing]] = {}
-        """Each under one key that it waits for."""
-        self._silent: set[int] = set()
-        """The cells that have failed to answer. A row that lists a key there is left for a later pass."""
+        self._new: list[list[Listing]] = [[] for _ in stores.cells]
+        """By cell, each with its links to that cell alone."""
+        self._cells_left: dict[Finding, int] = {}
+        self._broken: set[Finding] = set()
         self._patience_s: float | None = None
+        self._moved_at = clock.now()
         self._changed = Signal()
 
     def add(self, listings: Iterable[Listing]) -> None:
-        self._new += listings
+        for listing in listings:
+            parts = _by_cell(self._stores, [listing]) or {self._stores.shard_index(listing.finding.key): []}
+            self._cells_left[listing.finding] = self._cells_left.get(listing.finding, 0) + len(parts)
+            for cell, links in parts.items():
+                self._new[cell].append(Listing(listing.finding, tuple(links)))
 
     def close(self, patience_s: float) -> None:
         """No more will come. Those that are left are checked once none of their keys has been repaired for so long."""
@@ -79,49 +83,62 @@ class WaitingRoom:
         self._changed.notify()
 
     async def run(self) -> None:
-        moved_at, round_s = clock.now(), paces.ask_all_cells_every_s(len(self._stores.cells))
-        while self._patience_s is None or self._new or self._waiting:
+        await together(map(self._attend, range(len(self._new))))
+
+    async def _attend(self, cell: int) -> None:
+        round_s = paces.ask_all_cells_every_s(len(self._new))
+        waiting: dict[Key, list[Listing]] = {}  # Each under one key that it waits for.
+        silent = False
+        while self._patience_s is None or self._new[cell] or waiting:
             closed = self._patience_s is not None
             await self._changed.until(
-                lambda: self._patience_s is not None and (self._new or not self._waiting), round_s
+                lambda: self._patience_s is not None and (self._new[cell] or not waiting), round_s
             )
-            listings, self._new = self._new, []
-            awaited = await self._still_open(self._waiting)
-            for key in [key for key in self._waiting if key not in awaited]:
-                listings += self._waiting.pop(key)
-            if listings or not closed:
-                moved_at = clock.now()
-            ready = await self._park(listings)
-            too_many = sum(map(len, self._waiting.values())) > _MOST_WAITING
-            if too_many or clock.now() - moved_at > (self._patience_s or math.inf):
-                ready += chain.from_iterable(self._waiting.values())
-                self._waiting = {}
-            await each(batches(ready, _PAGE), self._end, _PAGES_AT_ONCE)
+            listings, self._new[cell] = self._new[cell], []
+            try:
+                ready = [] if silent else await self._sort(listings, waiting, closed=closed)
+            except FAULTS:
+                ready, silent = [], True
+            if silent:  # The rows that list a key there are left for a later pass.
+                await self._end([*listings, *chain.from_iterable(waiting.values())], ())
+                waiting.clear()
+            await each(batches(ready, _PAGE), self._check, _PAGES_AT_ONCE)
 
-    async def _park(self, listings: list[Listing]) -> list[Listing]:
-        """Returns those that wait for nothing."""
-        keys = dict.fromkeys(link.key for one in listings for link in one.links if link.version)
-        awaited, ready = await self._still_open(key for key in keys if key not in self._waiting), []
+    async def _sort(self, listings: list[Listing], waiting: dict[Key, list[Listing]], *, closed: bool) -> list[Listing]:
+        """Returns those of both that are to be checked now, and leaves the others waiting."""
+        awaited = await self._still_open(waiting)
+        for key in [key for key in waiting if key not in awaited]:
+            listings += waiting.pop(key)
+        if listings or not closed:
+            self._moved_at = clock.now()
+        awaited |= await self._still_open({k.key: None for one in listings for k in one.links if k.key not in waiting})
+        ready = []
         for listing in listings:
-            if key := next((k.key for k in listing.links if k.key in awaited or k.key in self._waiting), None):
-                self._waiting.setdefault(key, []).append(listing)
+            if first := next((link.key for link in listing.links if link.key in awaited), None):
+                waiting.setdefault(first, []).append(listing)
             else:
                 ready.append(listing)
+        if len(self._cells_left) > _MOST_WAITING or clock.now() - self._moved_at > (self._patience_s or math.inf):
+            ready += chain.from_iterable(waiting.values())
+            waiting.clear()
         return ready
 
     async def _still_open(self, keys: Iterable[Key]) -> set[Key]:
-        async def in_cell(_: Rows, some: list[Key]) -> set[Key]:
-            index = self._stores.shard_index(some[0])
-            with contextlib.suppress(*FAULTS):
-                if index not in self._silent:
-                    return {finding.key for finding in await self._stores.findings_of(some, "open")}
-            self._silent.add(index)
-            return set()
+        return {finding.key for finding in await self._stores.findings_of(list(keys), "open")}
 
-        return set[Key]().union(*await self._stores.by_shard(keys, lambda key: key, in_cell))
+    async def _check(self, listings: Sequence[Listing]) -> None:
+        await self._end(listings, set(await with_whole_links(self._stores, listings)))
 
-    async def _end(self, listings: Sequence[Listing]) -> None:
-        stores, count = self._stores, len(listings)
-        if self._silent:
-            listings = [one for one in listings if self._silent.isdisjoint(_by_cell(stores, [one]))]
-        await self._conclude(await with_whole_links(stores, listings), count)
+    async def _end(self, listings: Sequence[Listing], whole: Container[Finding]) -> None:
+        done = []
+        for finding, _ in listings:
+            if finding not in whole:
+                self._broken.add(finding)
+            if left := self._cells_left.pop(finding) - 1:
+                self._cells_left[finding] = left
+            else:
+                done.append(finding)
+        if done:
+            ended = [finding for finding in done if finding not in self._broken]
+            self._broken.difference_update(done)
+            await self._conclude(ended, len(done))
