@@ -70,7 +70,7 @@ What to follow next, worst first. None has been profiled.
 
 1. **The rejoin's repair took 183 of its 188 s.** The pages are few, so 21,477 lost writes had been edited over and became conflicts.
 2. **The failover's report took 11.9 of its 15.6 s.** Applying the tombstones took 1.8.
-3. **Writes failed:** 147 during the ten switches, 411 in the stall, and about 70 a second while the old site was away. Some of those last are edits that name a lost file or version.
+3. **Writes failed:** 147 during the ten switches ([since traced](../bugs/light-load-taken-for-overload.md)), 411 in the stall, and about 70 a second while the old site was away. Some of those last are edits that name a lost file or version.
 4. **The pages' read p99 is 0.6 to 1.1 s.** We guess that it is the standby waiting for lagging content, since each page is edited a hundred times as often as at the full size.
 5. The comparison found the five planted losses, but had not ended at its limit of 120 s.
 6. Each auditor still has a session with all forty Cassandra nodes. The record took 36 MiB for 12 minutes of edits.

@@ -23,7 +23,7 @@ Our wrong guess was that the whole would be as quick as one cell. **Each step wa
 | What it showed, worst first | The evidence |
 | --- | --- |
 | Puts opened after 7.3 s, and the report came after 17.4 s. | The check took 1.7 s, the seal 1.1, the tombstones 3.1 and the report's step 10.6. The controller spent 1.3 s of its check making S3 clients. |
-| One starved machine held up the whole rejoin. | It had shard 27's primary and auditor. Its database gave no answer in 5 s for minutes, and stayed the leader. The repair waited 70 s for it between passes, and 3,017 findings were left after 166 s. |
+| [One starved machine](../starved-shard.md) held up the whole rejoin. | It had shard 27's primary and auditor. Its database gave no answer in 5 s for minutes, and stayed the leader. The repair waited 70 s for it between passes, and 3,017 findings were left after 166 s. |
 | Three cores are too few for a primary during a rejoin. | Five such machines were at 97 to 100%. Their auditors fell behind with evictions, and a web process that we watched then had to confirm many of its reads with the primary. |
 | The busiest page was nearly always unavailable at the standby. | It is edited ten times a second, so its newest row is always ahead of its content. At Zipf 1.0, 2.9% of the reads were sent on to the other site, and 0.4% failed. |
 | The survivor's web processes were nearly saturated. | Each took 0.71 cores for 3,333 reads a second, and 0.52 for half of that. The p99 rose from 64 to 600 ms. The profile is flat: sending takes 12%, confirming with the cache 3, parsing 3, and cold files and renewals most of the rest. |
