@@ -45,4 +45,4 @@ Three things kept it out.
 - A switchover waits for the starved primary's shutdown checkpoint, with the shard closed, and the watcher leaves a switchover to Patroni. That may take longer than the trouble. The existing takeover would not wait, and is as safe.
 - One machine cannot make stolen time, so no drill could check the rule that matters.
 
-Until then, an operator who sees that cell failing in `status` can run `patronictl switchover`.
+Until then, an operator who sees that cell failing in `status` can try `patronictl switchover`.
