@@ -76,7 +76,8 @@ def test_a_process_on_a_busy_machine_refuses_none_of_a_light_load(skip):
     front, in_hand = Waiting(None, "east"), deque()
     skip(5)
     for _ in range(600):  # 60 writes a second, of 1.4 s each.
-        assert (limiter := front.limiter(write=True))
+        limiter = front.limiter(write=True)
+        assert limiter
         in_hand.append(limiter.live())
         if len(in_hand) > 84:
             in_hand.popleft().end()
