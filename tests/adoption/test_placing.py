@@ -2,11 +2,14 @@
 
 import asyncio
 import contextlib
+from unittest import mock
 
 import pytest
 
 from siteswitch import guard
 from siteswitch.guard import transactions
+from siteswitch.guard.carrying import Transactions
+from siteswitch.protocol.messages.scribes import NoteTables
 
 WIDE = ", ".join(f"c{n} int CHECK (c{n} >= 0)" for n in range(24))
 SCHEMA = f"""
@@ -70,6 +73,23 @@ async def test_only_the_writer_may_say_that_no_row_matched(app):
                 await connection.execute(nothing)
         async with opened.transaction(connection):
             await connection.execute("SELECT FROM app_customers; INSERT INTO log VALUES ('not adopted')")
+
+
+async def test_a_retry_that_matches_no_row_waits_until_the_first_try_is_safe(app):
+    statements = (
+        "INSERT INTO app_documents VALUES (-1) ON CONFLICT DO NOTHING",
+        "DELETE FROM app_documents WHERE id < 0",
+    )
+    async with app.guard() as opened, app.connect() as connection:
+        for sql in statements:
+            dying = mock.patch.object(Transactions, "conclude", side_effect=guard.OutcomeUnknown)
+            with dying as conclude, pytest.raises(guard.OutcomeUnknown):
+                async with opened.transaction(connection):
+                    await connection.execute(sql)
+            async with opened.transaction(connection):
+                assert (await connection.execute(sql)).endswith(" 0")
+            next_entry = await opened.transactions._amend(NoteTables(app.writer))
+            assert 0 < await opened.transactions._committed_in(conclude.call_args.kwargs["version"]) < next_entry
 
 
 async def test_a_new_epoch_at_the_same_site_refuses_no_transaction(app):

@@ -8,9 +8,9 @@ import pytest
 from steps import until
 
 from siteswitch.auditor import auditor
-from siteswitch.guard import WrongSite, carrying
+from siteswitch.guard import Refused, WrongSite, carrying
 from siteswitch.journal import chain
-from siteswitch.protocol.journal import Intent
+from siteswitch.protocol.journal import Fate, Intent
 from siteswitch.protocol.keys import Revision, Write
 from siteswitch.protocol.messages.scribes import NoteTables
 from siteswitch.protocol.operations import Failover, Reconcile, Rejoin, Switch
@@ -87,6 +87,42 @@ def test_a_transaction_is_acknowledged_only_once_the_scribe_has_settled_the_one_
         assert (await child).outcome == "acknowledged"
         await asyncio.sleep(1)
         assert everywhere(world, parent, await child)
+
+    run(script)
+
+
+async def match_no_row(world):
+    """Whether such a transaction is acknowledged."""
+    with contextlib.suppress(Refused):
+        await world.ask(WEB, world.services[WEB].transactions.await_earlier(), 30)
+        return True
+    return False
+
+
+@pytest.mark.parametrize("scribe_dies", [False, True])
+def test_one_that_matches_no_row_waits_until_every_reader_knows_of_an_earlier_delete(scribe_dies):
+    async def script(world, clients, faults, operator):
+        await transact(world, WEB, ["row-0"])
+        assert await match_no_row(world)
+        first = await transact(world, WEB, ["row-0"], deletes=1, tells=False)
+        if scribe_dies:
+            faults.begin(faults.kill(world.state().scribe))
+        assert await match_no_row(world)
+        standby = world.services["west-web-0"].transactions._lease.holder
+        assert standby.fates.get(first.revisions[0].version) == Fate.COMMITTED
+        with faults.isolated("east"):
+            assert (await operator.order(Failover("west"))).outcome == "done"
+        assert everywhere(world, first)
+
+    run(script, scribes=2)
+
+
+def test_one_that_matches_no_row_is_refused_from_the_moment_that_its_site_is_cut_off():
+    async def script(world, clients, faults, operator):
+        await transact(world, WEB, ["row-0"])
+        assert await match_no_row(world)
+        with faults.isolated("east"):
+            assert not await match_no_row(world)
 
     run(script)
 

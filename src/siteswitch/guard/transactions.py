@@ -23,6 +23,10 @@ R = TypeVar("R")
 
 _TEXT = 25
 """The number of PostgreSQL's type."""
+_AWAIT_REPLICA = """SELECT set_config('synchronous_commit', 'on', true) AS a,
+                           set_config('client_min_messages', 'warning', true) AS b,
+                           pg_logical_emit_message(true, 'siteswitch', '')::text AS c"""
+"""Has the commit wait until the replica holds all that the transaction saw, as `make_durable` in sql/locks.sql does."""
 
 
 @dataclass
@@ -82,7 +86,8 @@ def _notices(connection: Any) -> Iterator[list[str]]:
     try:
         yield sources
     finally:
-        (connection.remove_log_listener if is_asyncpg else connection.remove_notice_handler)(listen)
+        with suppress(Exception):  # A pool has taken back a connection that failed.
+            (connection.remove_log_listener if is_asyncpg else connection.remove_notice_handler)(listen)
 
 
 async def _done(result: Any) -> Any:
@@ -180,8 +185,9 @@ async def commit(connection: Any, on_loop: OnLoop, *, migration: bool = False, s
     try:
         rows, wrote, tried, unverified, actor = await _changes(connection)
         if tried and not rows and not migration:  # That no row matched is an answer that only the writer can give.
-            await on_loop(Transactions.expect_writer)
+            await on_loop(Transactions.await_earlier)
             await _expect_in_time(connection)
+            await query(connection, _AWAIT_REPLICA)
         if (wrote or tried) and not rows and not migration:  # The triggers may have been lost, too.
             await on_loop(Transactions.expect_whole)
         if unverified:
@@ -193,9 +199,20 @@ async def commit(connection: Any, on_loop: OnLoop, *, migration: bool = False, s
         raise
     if rows:
         return await carry(_Pending(connection, len(rows)), rows, on_loop, actor)
-    with _ending(connection):
-        await query(connection, "COMMIT")
+    _expect_replicated(await _send_commit(connection))
     return 0
+
+
+async def _send_commit(connection: Any) -> list[str]:
+    """Returns the sources of the server's warnings."""
+    with _ending(connection), _notices(connection) as sources:
+        await query(connection, "COMMIT")
+    return sources
+
+
+def _expect_replicated(warning_sources: list[str]) -> None:
+    if "syncrep.c" in warning_sources:  # The wait for the replica was cancelled, which PostgreSQL reports as success.
+        raise OutcomeUnknown("The transaction is committed on the primary, but its replica may lack it.")
 
 
 @contextmanager
@@ -228,12 +245,10 @@ class _Pending:
 
     async def commit(self) -> None:
         try:
-            with _ending(self.connection), _notices(self.connection) as sources:
-                await query(self.connection, "COMMIT")
+            sources = await _send_commit(self.connection)
         except Exception as error:
             raise OutcomeUnknown("The database did not say whether the transaction was committed.") from error
-        if "syncrep.c" in sources:  # Its wait for the replica was cancelled, and PostgreSQL reports that as success.
-            raise OutcomeUnknown("The transaction is committed on the primary, but its replica may lack it.")
+        _expect_replicated(sources)
 
     async def roll_back(self) -> bool:
         return await roll_back(self.connection)

@@ -1,7 +1,7 @@
 """The scribe's part in a transaction of adopted tables, after its intent. `protocol/transactions.py` has the rules."""
 
 from siteswitch.protocol.journal import Fate
-from siteswitch.protocol.messages.scribes import Conclude, Extend
+from siteswitch.protocol.messages.scribes import AwaitEarlier, Conclude, Extend
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
 from siteswitch.runtime.tasks import Signal
@@ -59,3 +59,14 @@ async def carry_on(term: Term, call: Extend | Conclude) -> Version | None:
     if not await term.changed.until(lambda: call.version not in term.open, _WAIT_S):
         return None
     return await term.make_all_safe(_WAIT_S) if call.version > term.order.left_out_through else 0
+
+
+async def await_earlier(term: Term, call: AwaitEarlier) -> Version | None:
+    if call.site != term.state.writer:
+        return 0
+    placed, left_out = [version for version in term.open if version in term.order], term.order.left_out_through
+    if not await term.changed.until(lambda: term.state.is_promoted(0) and term.open.keys().isdisjoint(placed), _WAIT_S):
+        return None
+    deleted = term.last_row_delete
+    await term.make_all_safe(_WAIT_S)
+    return deleted if term.order.left_out_through == left_out else 0
