@@ -531,6 +531,13 @@ def test_once_the_old_site_is_back_the_rejoin_comes_first_and_giving_up_last(pag
     expect(page.locator("main > .actions button")).to_have_text(buttons, timeout=30_000)
 
 
+def test_a_long_actor_leaves_the_key_its_room(page, pair):
+    pair.east.lose(["Atlantis"])
+    pair.east.lines[0] = replace(pair.east.lines[0], actor="m" * 255)
+    open_screen(page, pair, "Report")
+    assert page.get_by_text("Atlantis").evaluate("key => key.getClientRects().length") == 1
+
+
 def test_a_loss_is_not_shown_in_green(page, pair):
     pair.east.lose(["Lost"])
     pair.east.operations["f1"].counts, pair.east.operations["f1"].reason = {"lost": 1}, "One key is lost."
