@@ -11,7 +11,7 @@ from test_first_writes import once_open
 
 from siteswitch.config import Hook
 from siteswitch.controller import hooks
-from siteswitch.protocol.messages.moves import Seize
+from siteswitch.protocol.messages.moves import Inquire, Prepare, Seize
 from siteswitch.protocol.operations import Abort, Audit, Failover, Switch
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
@@ -74,6 +74,40 @@ async def abort_in_a_hook_and_restart_the_scribes(world, clients, faults, operat
 @pytest.mark.parametrize("script", [abort_two_switches, abort_in_a_hook_and_restart_the_scribes])
 def test_no_switch_goes_on_after_an_abort_that_is_done(script):
     assert run_script(script, Layout()).offences == []
+
+
+async def finish_while_the_abort_asks(and_back, world, clients, faults, operator):
+    call, asked, moved = world.network.call, asyncio.Event(), asyncio.Event()
+
+    async def late(node, message, timeout_s):
+        if isinstance(message, Inquire) and message.cancel:
+            asked.set()
+            await moved.wait()
+        elif isinstance(message, Prepare) and message.hold:  # The last call before the fence.
+            await asked.wait()
+        return await call(node, message, timeout_s)
+
+    await asyncio.sleep(5)
+    with patch.object(world.network, "call", late):
+        switch = asyncio.create_task(operator.order(Switch("west")))
+        await until(lambda: has_step(world, "west", "drain"))
+        abort = asyncio.create_task(operator.order(Abort()))
+        journal = world.services["west-controller-0"]._site.journal
+        await until(lambda: journal.state.writer == "west")
+        if and_back:
+            back = asyncio.create_task(operator.order(Failover("east")))
+            await until(lambda: journal.state.writer == "east")
+        moved.set()
+        assert "before any fence" not in (await abort).reason
+        assert (await abort).outcome == "refused"
+        await switch
+        if and_back:
+            await back
+
+
+@pytest.mark.parametrize("and_back", [False, True])
+def test_an_abort_that_a_switch_outruns_is_not_done(and_back):
+    assert run_script(partial(finish_while_the_abort_asks, and_back), Layout()).offences == []
 
 
 async def go_back(id_, world, clients, faults, operator):

@@ -7,6 +7,7 @@ from typing import Literal
 from siteswitch.operations.moves import await_scribe
 from siteswitch.operations.run import Ended, Run, notable
 from siteswitch.protocol import operations
+from siteswitch.protocol.journal import State
 from siteswitch.protocol.messages.moves import Inquire
 from siteswitch.protocol.moves import Checked, way_back_of
 from siteswitch.protocol.operations import Operation
@@ -78,17 +79,24 @@ async def _end(run: Run, id_: str) -> Fate:
     return "unknown"
 
 
+def _has_moved(switch: Operation, state: State) -> bool:
+    return state.operation in (switch.id, way_back_of(switch.id))
+
+
 async def _try_to_end(run: Run, switch: Operation) -> Fate | None:
     site, journal, order, checked = run.site, run.site.journal, switch.order, Checked.of(switch)
     assert isinstance(order, operations.Switch)
     if switch.outcome in ("aborted", "refused"):
         return "ended"
-    if journal.state.operation in (switch.id, way_back_of(switch.id)):
+    if _has_moved(switch, journal.state):
         return "fenced"
     call = Inquire(switch.id, cancel=not run.operation.order.dry_run)
     heirs, olds = (list(site.config.places[name].scribes) for name in (order.to, site.config.peer_of(order.to)))
     told = [word for word in (await journal.ask(call, _ASK_S, nodes=heirs)).values() if word]
     steps = {*(step.name for step in switch.steps), *(step for word in told for step in word.steps)}
+    # It may have opened its epoch while the scribes were asked, and another move may even have followed.
+    if operations.OPEN in steps or _has_moved(switch, journal.state):
+        return "fenced"
     if operations.FENCE in steps and not checked.is_overtaken(journal.state):
         return "fenced"
     if not call.cancel or journal.state.writer == order.to or any(operations.DRAIN in word.steps for word in told):
@@ -100,7 +108,7 @@ async def _try_to_end(run: Run, switch: Operation) -> Fate | None:
     if checked.epoch is None:
         return "unknown" if switch.outcome else None
     state = await await_scribe(site, _ASK_S)
-    if state and state.operation == switch.id:
+    if state and _has_moved(switch, state):
         return "fenced"
     if state and checked.is_barred(state, words):
         return "ended"
