@@ -32,7 +32,7 @@ The scribe's early look for unreported commits is gone too. It only narrowed the
 | Case | Rule |
 | --- | --- |
 | An earlier release took the put | The journal's state has the first opening by this release. No put below it is closed as unacknowledged. Receipts in old keepers' files are ignored, since 0.3.0 and 0.4.0 left none. |
-| An incomplete failover voided a safe outcome | The rejoin reads the entries that the keepers dropped, and marks such a loss as certain. If those keepers have lost their disks since, the line stays open. |
+| An incomplete failover voided a safe outcome | The rejoin reads the entries that the keepers dropped, and marks such a loss as certain. If those keepers have lost their disks since, the line stays open. If they have only rebooted, [every place must answer](bugs/rebooted-keepers-need-a-give-up.md). |
 
 For the second, it would have been one line to treat every incomplete failover like an upgrade. But every failover without a witness is incomplete, and each one under load would then have ended in `--give-up-on`.
 

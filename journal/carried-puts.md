@@ -51,7 +51,7 @@ A failover that cannot know every safe refusal applies nothing, since it might a
 ## What it costs
 
 - A small put that is in flight as its site is cut off gets 504 after up to 12 s, where it got 503. The scribe refuses new ones after 2 s.
-- After an incomplete failover with a witness, early puts that were in flight and that the old site never committed need `--give-up-on`. So do those whose parcels had not left when two places lost power, since rebooted keepers cannot deny having had them (seed 22600).
+- After an incomplete failover with a witness, early puts that were in flight and that the old site never committed need `--give-up-on`. So do those whose parcels had not left when two places lost power, [unless every place answers](bugs/rebooted-keepers-need-a-give-up.md).
 - An early put whose guard dies just as its database goes back beyond the journal is listed, and not applied.
 - A guard makes three calls for a put, not two.
 

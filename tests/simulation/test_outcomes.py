@@ -150,7 +150,7 @@ def test_an_open_put_of_an_earlier_release_is_not_taken_for_unacknowledged(monke
     assert run_script(partial(lose_a_put_and_its_row, upgraded), Layout()).offences == []
 
 
-async def void_a_safe_outcome(commits, copied, world, clients, faults, operator):
+async def void_a_safe_outcome(commits, emptied, world, clients, faults, operator):
     """West has the put's intent. Only east and the witness have its outcome, and west goes on without them."""
     stage = Stage(world, clients, faults, operator)
     await asyncio.sleep(2)
@@ -169,13 +169,13 @@ async def void_a_safe_outcome(commits, copied, world, clients, faults, operator)
             world.links._held.clear()
             await restore()
         await stage.order(Failover("west", confirm_down=("east", "witness"), accept_missed_deletes=True))
-        for keeper in copied:
-            world.disks[keeper].bookmark.erase()
+        for keeper in emptied:
+            world.disks[keeper] = world.new_disk()
     await asyncio.sleep(10)
     await stage.order(Rejoin("east"))
-    assert lines(world) == [("maybe_lost", "open" if commits or copied else "removed")]
+    assert lines(world) == [("maybe_lost", "open" if commits or emptied else "removed")]
 
 
-@pytest.mark.parametrize(("commits", "copied"), [(False, ()), (True, ()), (False, ("east-keeper-0",))])
-def test_after_an_incomplete_report_a_put_is_closed_only_if_no_outcome_can_have_been_voided(commits, copied):
-    assert run_script(partial(void_a_safe_outcome, commits, copied), Layout()).offences == []
+@pytest.mark.parametrize(("commits", "emptied"), [(False, ()), (True, ()), (False, ("east-keeper-0",))])
+def test_after_an_incomplete_report_a_put_is_closed_only_if_no_outcome_can_have_been_voided(commits, emptied):
+    assert run_script(partial(void_a_safe_outcome, commits, emptied), Layout()).offences == []

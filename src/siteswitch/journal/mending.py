@@ -61,6 +61,7 @@ class Mender:
 
     async def _copy(self, old: Log, fresh: Log) -> None:
         facts, after = old.facts(), old.start
+        facts.emptied_through = old.end  # Its voided entries are not copied.
         while after < old.end:
             entries = _readable(old, after) or await self._fetch(old, after, facts.safe)
             if entries[0].previous != after:  # The peer has collected those before, so nobody needs them.

@@ -42,17 +42,20 @@ async def fetch_parcels(
     It raises unless it has found them all, or has heard from a quorum that has `promised` that epoch.
     """
     missing, found, unreadable = sorted(versions), dict[Version, T](), set[Version]()
-    forgot: dict[str, Version] = {}
+    forgot, emptied = dict[str, Version](), dict[str, Version]()
 
     def is_denied(version: Version) -> bool:
-        return quorum.is_quorum(journal.places, voters, {keeper for keeper in forgot if forgot[keeper] < version})
+        counting = {keeper for keeper in forgot if forgot[keeper] < NEWER_THAN_ANY}
+        doubts = emptied if quorum.is_every_place(journal.places, counting) else forgot
+        return quorum.is_quorum(journal.places, voters, {keeper for keeper in doubts if doubts[keeper] < version})
 
     async def ask(keeper: str, left: list[Version]) -> None:
-        sealed_off, forgot_through = True, 0
+        sealed_off, forgot_through, emptied_through = True, 0, 0
         while left:
             kept = await journal.network.call(keeper, FetchParcels(left), _ANSWER_S)
             sealed_off &= kept.promised >= promised
             forgot_through = max(forgot_through, kept.forgot_through)
+            emptied_through = max(emptied_through, kept.emptied_through)
             for version, sealed in zip(left, kept.sealed, strict=False):
                 if sealed and (contents := opened(version, sealed)) is not None:
                     found[version] = contents
@@ -60,7 +63,7 @@ async def fetch_parcels(
                     unreadable.add(version)
             left = left[len(kept.sealed) :]
         if sealed_off:
-            forgot[keeper] = forgot_through
+            forgot[keeper], emptied[keeper] = forgot_through, emptied_through
 
     for keeper in journal.likeliest():
         if not missing or (is_denied(missing[0]) and unreadable.isdisjoint(missing)):
@@ -114,8 +117,9 @@ class Depot:
         promised, forgot_through = facts.promised, facts.forgot_through if voting else NEWER_THAN_ANY
         if facts.refilled_through >= forgot_through:
             forgot_through = 0
+        emptied_through = min(forgot_through, facts.emptied_through) if voting else NEWER_THAN_ANY
         try:
-            return Kept(await self._shelf.get(call.versions, _REPLY_BYTES), promised, forgot_through)
+            return Kept(await self._shelf.get(call.versions, _REPLY_BYTES), promised, forgot_through, emptied_through)
         except OSError as error:
             raise Unreachable(f"its disk has failed: {error}") from error
 

@@ -48,6 +48,8 @@ class Finding(Struct, frozen=True, array_like=True, gc=False):
     sealed_actor: bytes = b""
     actor: str | None = None
     """The same, once it has been opened for an operator. It is never stored."""
+    not_early: bool = False
+    """It had no outcome, and its intent showed that it would have waited for one. The intent may be collected."""
 
     @property
     def identity(self) -> tuple[Key, str, Version]:

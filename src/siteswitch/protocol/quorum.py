@@ -49,6 +49,11 @@ def vouch_for(places: Places, keeper: str, witnesses: Container[str]) -> bool:
     return len(held) < 2 or not any(keeper in places[place] for place in held)
 
 
+def is_every_place(places: Places, keepers: Container[str]) -> bool:
+    """Only one place's disks can be old. So what none of these keepers has was never safe, though all have rebooted."""
+    return len(holding(places, keepers)) == len(places)
+
+
 def may_promise(promised: int, epoch: int) -> bool:
     """The number after an epoch is reserved for its handoff, which asks for no promises."""
     return epoch >= promised + 2 or (promised == 0 and epoch == 1)

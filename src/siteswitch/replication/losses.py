@@ -12,7 +12,7 @@ from siteswitch.protocol.basis import intent_of
 from siteswitch.protocol.cases import DAMAGE, Finding
 from siteswitch.protocol.election import rival_voids
 from siteswitch.protocol.findings import End, Ending, end
-from siteswitch.protocol.journal import Intent, Loss
+from siteswitch.protocol.journal import Carriage, Intent, Loss
 from siteswitch.protocol.keys import Revision
 from siteswitch.protocol.ledger import Ledger
 from siteswitch.protocol.lost_writes import REPLACED
@@ -34,10 +34,11 @@ def loss_of(committed: Revision) -> Loss:
 
 
 def finding_of(loss: Loss, operation: str) -> Finding:
-    intent, note = loss.intent, transaction_note(loss.intent)
-    return Finding(
-        operation, intent.key, intent.version, loss.finding, ("rows",), note=note, sealed_actor=intent.sealed_actor
-    )
+    """A shard's record of a loss has neither its time nor its carriage."""
+    intent = loss.intent
+    line = Finding(operation, intent.key, intent.version, loss.finding, ("rows",), note=transaction_note(intent))
+    not_early = bool(intent.at) and not loss.certain and intent.carriage != Carriage.EARLY
+    return replace(line, sealed_actor=intent.sealed_actor, not_early=not_early)
 
 
 def transaction_note(intent: Intent) -> str:

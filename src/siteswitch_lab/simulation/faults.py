@@ -2,12 +2,13 @@
 
 import asyncio
 import copy
+import sqlite3
 from collections.abc import Callable, Coroutine, Iterator
 from contextlib import contextmanager
 from typing import Any, NamedTuple
 
 from siteswitch.journal.keeper import Keeper
-from siteswitch.protocol.versions import Version
+from siteswitch.protocol.versions import NEWER_THAN_ANY, Version
 from siteswitch_lab.simulation.layout import SITES
 from siteswitch_lab.simulation.servers import Server, at_once
 from siteswitch_lab.simulation.stores.rows import Tables
@@ -44,8 +45,10 @@ class Faults:
         """Whether stores lose what they had made durable."""
         self.reboots = False
         """Whether a keeper that loses power loses its bookmark too, and so cannot tell its disk from an old one."""
-        self.doubted_keepers: set[str] = set()
-        """The places where a keeper has rebooted, or has had an empty or an old disk."""
+        self.rebooted: set[str] = set()
+        """The places where a keeper has."""
+        self.emptied_through: dict[str, Version] = {}
+        """For each place where a keeper has had an empty or an old disk, the journal's end once that was mended."""
         self.before_undoing: list[Callable[[str, str], None]] = []
         """Each is told a move and its new site, just before that site is restored. Any report is finished by then."""
         self.last_copies: list[LastCopy] = []
@@ -97,7 +100,7 @@ class Faults:
                 world.kill(name, silently=True)
                 if self.reboots and name in world.disks:
                     world.disks[name].bookmark.erase()
-                    self.doubted_keepers.add(world.nodes[name][0])
+                    self.rebooted.add(world.nodes[name][0])
                     world.events.reach("a keeper's machine rebooted")
             with self._down(servers):
                 yield
@@ -219,8 +222,11 @@ class Faults:
         # What a site has written alone is on no other place's disk, so nothing could make up for it.
         if self._mending_keeper or any(state and len(state.voters) < 2 for state in states):
             return
-        self._mending_keeper = True
-        self.doubted_keepers.add(world.nodes[name][0])
+        await self.replace_disk(name, backup)
+
+    async def replace_disk(self, name: str, backup: sqlite3.Connection | None = None) -> None:
+        world, self._mending_keeper = self._world, True
+        self.emptied_through[world.nodes[name][0]] = NEWER_THAN_ANY
         with self._in_force("an old disk" if backup else "an empty disk", name):
             world.kill(name)
             world.disks[name] = world.new_disk()
@@ -239,6 +245,7 @@ class Faults:
         while not (isinstance(keeper := self._world.services.get(name), Keeper) and mended(keeper)):
             await asyncio.sleep(0.5)
         self._mending_keeper = False
+        self.emptied_through[self._world.nodes[name][0]] = self._world.journal_end()
 
     async def _store_down(self) -> None:
         servers = self._draw_store()

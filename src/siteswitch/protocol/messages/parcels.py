@@ -51,6 +51,8 @@ class Kept(Struct, array_like=True):
     """It will take no parcel of an earlier epoch."""
     forgot_through: Version
     """It may once have had parcels up to here that it now lacks."""
+    emptied_through: Version
+    """The same, leaving out the doubt of a mere reboot."""
 
 
 class FetchParcels(Call[Kept]):

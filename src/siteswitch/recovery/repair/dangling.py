@@ -49,6 +49,7 @@ async def make_whole(means: Means, findings: Sequence[Finding], at_peer: bool) -
     for keys in runs_of_rows(lacking, lambda key: [heads[key]]):
         remedies |= await _restore(means, heads, {key: lacking[key] for key in keys}, ours)
     links = {key: head.links for key, head in heads.items() if head.links and key not in remedies}
+    links |= await _without_awaited_creations(here, {key: links[key] for key in links if _gave_way(ours[key], heads)})
     # What was written in a head's place may list a version that is lost.
     rewritten = await here.heads(key for key in lacking if remedies.get(key, OPEN) != OPEN)
     links |= {key: head.links for key, head in rewritten.items() if head.links}
@@ -79,6 +80,18 @@ async def make_whole(means: Means, findings: Sequence[Finding], at_peer: bool) -
     written = (key for key, head in heads.items() if head.body and head.version > found_at[key])
     await here.by_shard(written, lambda key: key, recall_rollbacks)
     return Mended(remedies, links, await _replaced(means, findings, heads))
+
+
+def _gave_way(findings: Sequence[Finding], heads: dict[Key, Head]) -> bool:
+    """They are all of lost writes that have ended with no replay, beneath a later write."""
+    return all(f.is_loss and f.state in ("conflict", "removed") and f.version < heads[f.key].version for f in findings)
+
+
+async def _without_awaited_creations(here: Stores, links: dict[Key, tuple[Link, ...]]) -> dict[Key, tuple[Link, ...]]:
+    """A link to a lost creation does no harm once that write's own finding has ended, in whatever way."""
+    listed = await here.heads(link.key for of_key in links.values() for link in of_key)
+    present = {key for key, head in listed.items() if not head.deleted}
+    return {key: tuple(link for link in of_key if link.key in present) for key, of_key in links.items()}
 
 
 async def put_back_beneath(means: Means, losses: Sequence[Finding]) -> None:

@@ -30,7 +30,7 @@ from siteswitch.recovery.repair.resends import list_overwritten
 from siteswitch.replication.bodies import body_size
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.window import each_by_size
-from siteswitch.site.acknowledgements import unacknowledged
+from siteswitch.site.acknowledgements import recalled, unacknowledged
 
 Replay = Callable[[Plan], Awaitable[Ending | None]]
 """Returns None only if the sites that were asked have said that they lack the write's body. Any failure gives `OPEN` or
@@ -90,7 +90,8 @@ async def _gather(means: Means, keys: list[Key], losses: dict[Key, dict[Version,
     doubted = [line for line in unended if line.finding == "maybe_lost"] if means.peer else []
     absent = {f.version for f in doubted if f.version not in stranded.get(f.key, ())}
     state = means.site.journal.state
-    untold = await unacknowledged(means.site, state, voids, absent)
+    told_of, not_early = await recalled(rows) if voids and absent else (), {f.version for f in doubted if f.not_early}
+    untold = await unacknowledged(means.site, state, voids, absent, recalled_voids=told_of, not_early=not_early)
     unrecorded = {line.operation for line in unended if line.is_loss and line.version not in losses[line.key]}
     voided = await _voided_among(means, unrecorded, voids) if voids and means.peer else set()
     known, with_peer = dossiers(lines), means.peer is not None

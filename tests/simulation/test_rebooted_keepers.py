@@ -1,0 +1,159 @@
+"""A rebooted keeper may have an old disk. All the places together can still show that a put was never acknowledged."""
+
+import asyncio
+import contextlib
+from dataclasses import replace
+from functools import partial
+from unittest import mock
+
+import pytest
+from steps import FILE, PAGE, holds, until, write
+from test_carried import BARE, CARRYING, offences, play
+from test_old_disks import put_back
+
+from siteswitch.guard import Condition
+from siteswitch.protocol.messages.keepers import Gossip
+from siteswitch.protocol.messages.parcels import Ship
+from siteswitch.protocol.operations import Failover, Reconcile, Rejoin, Resolve
+from siteswitch.recovery.repair.means import Means
+from siteswitch_lab.simulation.layout import Layout
+from siteswitch_lab.simulation.sequences import Stage
+
+ALONE = Failover("west", confirm_down=("east", "witness"), accept_missed_deletes=True)
+
+
+def states(scene, site="west"):
+    return {line.key: line.state for line in scene.world.storage.sites[site].findings() if line.is_loss}
+
+
+@contextlib.asynccontextmanager
+async def power_cut_under_a_put(scene, *places, **changes):
+    """The put's intent is safe, and it never commits."""
+    scene.faults.reboots = True
+    with contextlib.ExitStack() as disaster:
+        with scene.faults.hung(scene.world.storage.sites["east"].servers["blobs"]):
+            put = scene.put(**changes)
+            await asyncio.sleep(0.8)
+            disaster.enter_context(scene.faults.stopped(*places))
+        assert (await put).outcome == "unknown"
+        scene.ending.close()
+        yield
+    await asyncio.sleep(10)
+
+
+async def rejoin_after_a_power_cut(scene):
+    down = ("east", "witness") if scene.world.layout.witness else ("east",)
+    async with power_cut_under_a_put(scene, *down):
+        await scene.operator.order(Failover("west", confirm_down=down, accept_missed_deletes=True))
+    assert (await scene.operator.order(Rejoin("east"))).outcome == "done"
+    assert states(scene) == {FILE: "removed"}
+
+
+@pytest.mark.parametrize("shape", [{}, {"witness": False}, {"keepers": 3, "shards": 2}])
+def test_a_rejoin_closes_a_put_that_never_committed_though_keepers_have_rebooted(shape):
+    assert offences(rejoin_after_a_power_cut, Layout(**shape)) == []
+
+
+async def rejoin_after_a_long_outage(changes, scene):
+    async with power_cut_under_a_put(scene, "east", "witness", **changes):
+        await scene.operator.order(ALONE)
+        await asyncio.gather(*(scene.put(("media", f"file-{number}"), "west") for number in range(100)))
+    [line] = scene.world.storage.sites["west"].findings()
+
+    async def once_collected(means, keys, real=Means.stranded):
+        await until(lambda: scene.world.journal_start() > line.version)
+        return await real(means, keys)
+
+    scene.ending.enter_context(mock.patch.object(Means, "stranded", once_collected))
+    assert (await scene.operator.order(Rejoin("east"))).outcome == ("done" if changes else "needs_attention")
+    assert states(scene) == {FILE: "removed" if changes else "open"}
+
+
+@pytest.mark.parametrize("changes", [BARE, {"condition": Condition(exists=False)}, {}], ids=["bare", "if", "early"])
+def test_it_tells_which_puts_were_early_though_the_journal_has_been_collected(changes):
+    assert offences(partial(rejoin_after_a_long_outage, changes), replace(CARRYING, journal_records=50)) == []
+
+
+async def cut_all_power_before_a_parcel_leaves(emptied, scene):
+    scene.intercept(Ship, lambda *_: asyncio.Event().wait())
+    async with power_cut_under_a_put(scene, "east", "west", "witness"):
+        scene.world.disks |= {keeper: scene.world.new_disk() for keeper in emptied}
+    assert (await scene.operator.order(Reconcile())).outcome == "done"
+    assert states(scene, "east") == {FILE: "removed"}
+
+
+@pytest.mark.parametrize("emptied", [(), ("witness-keeper-0",)])
+def test_rebooted_keepers_can_together_deny_that_a_parcel_was_safe(emptied):
+    assert offences(partial(cut_all_power_before_a_parcel_leaves, emptied)) == []
+
+
+async def put_the_old_site_back_to_before_an_answer(witness, scene):
+    """East's keeper and database both go back unnoticed, so only the witness has held the put's outcome."""
+    world, faults, keeper = scene.world, scene.faults, "east-keeper-0"
+    faults.reboots = True
+    with faults.hung(world.storage.sites["east"].servers["blobs"]):
+        put = scene.put()
+        await asyncio.sleep(0.8)
+        scene.ending.enter_context(faults.isolated("west"))
+        scene.intercept(Gossip, lambda *_: asyncio.Event().wait())
+        await until(world.disks[keeper].backup)
+        restore, disk = Stage(*scene.cast).back_up("east"), world.disks[keeper].backup()
+    assert (await put).outcome == "acknowledged"
+    with faults.stopped("east", "witness"):
+        await asyncio.sleep(1)
+        world.links._held.clear()
+        await restore()
+        put_back(world, keeper, disk, "with a reboot")
+        scene.ending.close()
+        await scene.operator.order(ALONE)
+    await asyncio.sleep(10)
+    if witness == "emptied":
+        await empty_the_witness(scene)
+    with faults.isolated("witness") if witness == "silent" else contextlib.nullcontext():
+        await scene.operator.order(Rejoin("east"), 90)
+    await asyncio.sleep(5)
+    await scene.operator.order(Rejoin("east"))
+    assert world.state().sites["east"].standing == "member"
+    assert not any("is an old copy" in path for path in world.events.reached)
+    assert states(scene) == {FILE: "open"}
+
+
+async def empty_the_witness(scene):
+    await scene.faults.replace_disk("witness-keeper-0")
+    await asyncio.sleep(10)
+
+
+@pytest.mark.parametrize("witness", ["answers", "silent", "emptied"])
+def test_a_put_stays_listed_if_its_outcome_was_or_may_have_been_with_the_witness(witness):
+    assert offences(partial(put_the_old_site_back_to_before_an_answer, witness), Layout()) == []
+
+
+async def list_a_file_whose_put_stays_in_doubt(scene):
+    """The page's own lost edit becomes a conflict, beneath an edit that lists the file."""
+    scene.stall()
+    lost = await write(scene.clients, PAGE, **BARE)
+    async with power_cut_under_a_put(scene, "east", "witness"):
+        await scene.operator.order(ALONE)
+        await write(scene.clients, PAGE, "west", links=(FILE,))
+    await scene.operator.order(Rejoin("east"))
+    assert states(scene) == {FILE: "open", PAGE: "conflict"}
+    assert (await scene.operator.order(Resolve(PAGE, "stranded", lost))).outcome == "done"
+    assert (await scene.clients.read(PAGE, "west")).found
+
+
+def test_a_put_that_stays_in_doubt_holds_up_no_conflict_of_a_page_that_lists_it():
+    assert offences(list_a_file_whose_put_stays_in_doubt) == []
+
+
+async def rejoin_with_too_little_evidence(early, scene):
+    async with power_cut_under_a_put(scene, "east", "witness", **({} if early else BARE)):
+        await scene.operator.order(ALONE)
+    if not early:
+        await empty_the_witness(scene)
+    return (await scene.operator.order(Rejoin("east"))).outcome == "done"
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/rebooted-keepers-need-a-give-up.md")
+@pytest.mark.parametrize("early", [True, False], ids=["an early put", "an emptied witness"])
+def test_every_put_that_never_committed_is_closed_unasked(early):
+    assert holds(partial(play, partial(rejoin_with_too_little_evidence, early)), CARRYING)
