@@ -4,6 +4,7 @@ import msgspec
 import pytest
 from scripted import Run, failures
 
+from siteswitch.protocol.keys import key_hash
 from siteswitch_lab.judge import plot
 from siteswitch_lab.judge.availability import quorums_of
 from siteswitch_lab.judge.checker import judge
@@ -537,35 +538,59 @@ def test_a_key_that_was_not_read_first_is_held_to_how_the_lab_loaded_it():
     assert failures(Run().play(before_switch=deny)) == {"no_wrong_data": ["page/Page-7"]}
 
 
-@pytest.mark.parametrize("stalled", [False, True])
-@pytest.mark.parametrize("status", [200, 504])
-def test_only_an_unanswered_write_behind_a_stalled_replica_may_be_read_and_then_listed_as_damage(stalled, status):
+def read_behind_a_stalled_replica(case, run, key):
+    """Only in the case "undone" can the takeover have undone the write. Returns that, and its version."""
+    quorums = list(quorums_of(on_one_machine(Options(size="ha", shards=2), (1, 1))))
+    run.step("plan", "drill", untested=[], quorums=msgspec.to_builtins(quorums))
+    site = "east" if case == "another site" else "west"
+    shards = [quorum.nodes for quorum in quorums if (quorum.place, quorum.role) == (site, "rows")]
+    own = key_hash(("page", key)) % 2
+    primary, replica = shards[1 - own if case == "another shard" else own]
+    stalled = {"another shard's stall": shards[1 - own][1], "the stalled node dies": primary}.get(case, replica)
+    if case not in ("no stall", "before the stall"):
+        run.step("fault", "pause", stalled)
+    write = run.write(key, status=200 if case == "acknowledged" else 504)
+    version = write.version if case == "acknowledged" else run.version()
+    run.read(key, write, version=version)
+    if fault := {"before the stall": "pause", "the stall ends": "resume"}.get(case):
+        run.step("fault", fault, stalled)
+    run.step("fault", "kill", primary)
+    if case == "read after the takeover":
+        run.read(key, write, version=version)
+    return write, version
+
+
+TAKEOVERS = ["undone", "acknowledged", "no stall", "before the stall", "the stall ends", "the stalled node dies"]
+TAKEOVERS += ["another site", "another shard", "another shard's stall"]
+
+
+@pytest.mark.parametrize("case", TAKEOVERS)
+def test_only_an_unanswered_write_behind_a_stalled_replica_may_be_read_and_then_listed_as_damage(case):
     def list_it(run):
-        for fault in ("pause", "kill") if stalled else ():
-            run.step("fault", fault, "west-rows-1")
-        write = run.write("undone", status=status)
-        version = write.version if status == 200 else run.version()
-        run.read("undone", write, version=version)
+        _, version = read_behind_a_stalled_replica(case, run, "undone")
         line = Finding("page", "undone", show_version(version), "maybe_lost", "open")
         run.step("command", "report", "--operation", "damage", findings=[line])
 
-    assert ("true_findings" in failures(Run().play(at_the_end=list_it))) != (stalled and status == 504)
+    assert ("true_findings" in failures(Run().play(before_failover=list_it))) == (case != "undone")
 
 
-@pytest.mark.parametrize("case", ["undone", "acknowledged", "no stall", "read after the takeover"])
+@pytest.mark.parametrize("case", [*TAKEOVERS, "read after the takeover"])
 def test_only_a_write_that_a_stalled_replica_undid_may_take_effect_again(case):
     def resend(run):
-        if case != "no stall":
-            run.step("fault", "pause", "west-rows-1")
-        first = run.write("victim", status=200 if case == "acknowledged" else 504)
-        version = first.version if case == "acknowledged" else run.version()
-        run.read("victim", first, version=version)
-        run.step("fault", "kill", "west-rows-0")
-        if case == "read after the takeover":
-            run.read("victim", first, version=version)
+        first, _ = read_behind_a_stalled_replica(case, run, "victim")
         run.write("victim", write=first.write, attempt=1)
 
-    assert ("writes_once" in failures(Run().play(at_the_end=resend))) == (case != "undone")
+    assert ("writes_once" in failures(Run().play(before_failover=resend))) == (case != "undone")
+
+
+@pytest.mark.parametrize("case", [*TAKEOVERS, "read after the takeover"])
+def test_only_a_write_that_a_stalled_replica_undid_may_be_read_and_then_be_missing_unlisted(case):
+    def undo(run):
+        old = run.shown["victim"]
+        read_behind_a_stalled_replica(case, run, "victim")
+        run.shown["victim"] = old
+
+    assert ("complete_report" in failures(Run().play(before_failover=undo))) == (case != "undone")
 
 
 @pytest.mark.parametrize(

@@ -11,20 +11,26 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 from steps import FILE, PAGE, until, write
+from test_carried import BARE, CARRYING, play
 from test_false_alarms import abandon_a_put, restore_a_site_whose_failover_was_overruled, wipe
+from test_rebooted_keepers import ALONE, power_cut_under_a_put
 from test_refills import rejoin_in_the_middle_of_a_refill
 from test_resent_bodies import resend_on_condition
 from test_voided_deletes import resend_before_the_rejoin
 
+from siteswitch.guard import Condition
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.journal import Intent, Loss
-from siteswitch.protocol.operations import Failover, Reconcile
-from siteswitch.protocol.versions import NEWER_THAN_ANY
+from siteswitch.protocol.lost_writes import REPLACED
+from siteswitch.protocol.operations import Failover, Reconcile, Resolve
+from siteswitch.protocol.requests import choosing
+from siteswitch.protocol.versions import NEWER_THAN_ANY, show
 from siteswitch_lab.simulation import run
 from siteswitch_lab.simulation.application import KIND, transact, watch_tables
 from siteswitch_lab.simulation.clients import PAGES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.promises import Promises
+from siteswitch_lab.simulation.recovery import leaves_only_puts_in_doubt
 from siteswitch_lab.simulation.sequences import Stage, fail_back_to_a_site_that_wrote_alone
 from siteswitch_lab.simulation.servers import at_once
 
@@ -249,3 +255,104 @@ def test_only_a_resend_of_a_voided_write_may_be_taken_back(offences, unlike):
 
     found = offences(partial(resend_before_the_rejoin, ["put", "put"], 0.1, False), alter)
     assert "had been acknowledged" in found and "over the later write" in found
+
+
+async def lose_half_of_a_transaction(unlike, world, clients, faults, operator):
+    """A restore has taken one row. Its line has ended for a later row, which the operator has declined."""
+    await asyncio.sleep(2)
+    row = (await transact(world, "east-web-0", [ROW[1], "row-1"])).revisions[0]
+    await asyncio.sleep(2)
+    west, later = world.storage.sites["west"], row.version + 10
+    [rows], line = west.rows, partial(Finding, "damage", ROW, finding="lost", stores=("rows",))
+    note = f"{REPLACED}: {show(later + (unlike == 'another row replaced it'))}"
+    lines = [
+        line(row.version, state="open" if unlike == "its line is open" else "removed", note=note),
+        line(later, state="conflict" if unlike == "nobody has chosen" else "discarded"),
+    ]
+    with faults.hung(west.servers["rows"]), pytest.MonkeyPatch.context() as patch:
+        patch.setattr(west, "findings", lambda each: lines[unlike == "it has no line" :])
+        patch.setattr(rows, "head", lambda key, head=rows.head: None if key == ROW else head(key))
+        patch.setattr(rows, "taken", set() if unlike == "no restore took it" else {row.version})
+        patch.setattr(rows, "has_holes", bool)
+        if unlike != "it is no loss":
+            patch.setitem(rows.tables.losses, row.version, Loss(Intent(ROW, row.version, part=1, parts=2), True))
+        watching = asyncio.create_task(watch_tables(world))
+        await asyncio.sleep(0.2)
+        watching.cancel()
+
+
+def test_a_table_may_lack_a_row_only_if_the_operator_declined_the_very_row_that_replaced_it(offences):
+    assert offences(partial(lose_half_of_a_transaction, None)) == ""
+    for unlike in (
+        *("another row replaced it", "its line is open", "nobody has chosen"),
+        *("it has no line", "no restore took it", "it is no loss"),
+    ):
+        assert "is kept without row-0" in offences(partial(lose_half_of_a_transaction, unlike)), unlike
+
+
+async def drop_a_write(own, other, chosen, world, clients, faults, operator):
+    """Its finding has had these states, and that of another write with the same data was discarded."""
+    storage, version = world.storage, await write(clients)
+    committed, discarded = storage.committed[version], version + (-1 if "earlier" in other else 1)
+    await operator.order(Resolve(chosen, "current"))
+    with faults.stopped("west"), pytest.MonkeyPatch.context() as patch:
+        [rows] = storage.sites["west"].rows
+        patch.setattr(rows, "tables", copy.deepcopy(rows.tables))
+        rows._add(replace(committed.revision, version=discarded, origin=version if "replay" in other else 0))
+        patch.setattr(storage, "states_of", {version: {"open", *own}, discarded: {"conflict", "discarded"}})
+        if "choice" in other:
+            patch.setitem(storage.committed, version, replace(committed, request=choosing(discarded)))
+        storage.on_release("east", version)
+
+
+@pytest.mark.parametrize(
+    ("own", "other", "chosen", "excused"),
+    [
+        (["removed"], "its replay", FILE, True),
+        (["removed"], "its earlier choice", FILE, True),
+        (["conflict", "restored"], "a client's own", FILE, True),
+        (["removed"], "its replay", PAGE, False),
+        ([], "its replay", FILE, False),
+        (["conflict"], "its replay", FILE, False),
+        (["removed"], "an earlier replay", FILE, False),
+        (["removed"], "a client's own", FILE, False),
+        (["restored"], "a client's own", FILE, False),
+    ],
+)
+def test_an_operator_s_choice_lets_go_only_of_the_write_that_it_was_about(offences, own, other, chosen, excused):
+    found = offences(partial(drop_a_write, own, other, chosen))
+    assert found == "" if excused else "which had not ended" in found
+
+
+async def ask_to_give_up(changes, emptied, rebooted, excused, scene):
+    """The keepers of these places were emptied so many versions after the put."""
+    world, faults = scene.world, scene.faults
+    async with power_cut_under_a_put(scene, "east", "witness", **changes):
+        await scene.operator.order(ALONE)
+        [line] = world.storage.sites["west"].findings()
+        may_give_up = partial(leaves_only_puts_in_doubt, world, scene.clients.record, faults)
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(world, "journal_start", lambda: NEWER_THAN_ANY)
+            patch.setattr(faults, "emptied_through", {place: line.version + after for place, after in emptied.items()})
+            patch.setattr(faults, "rebooted", set(rebooted))
+            assert may_give_up() == excused
+            for beside in (replace(line, finding="lost"), replace(line, version=NEWER_THAN_ANY)):
+                patch.setattr(world.storage.sites["west"], "findings", lambda each, beside=beside: [line, beside])
+                assert not may_give_up()
+
+
+@pytest.mark.parametrize(
+    ("changes", "emptied", "rebooted", "excused"),
+    [
+        ({}, {}, [], True),
+        (BARE, {"east": 1}, [], True),
+        (BARE, {"witness": 1}, ["east"], True),
+        (BARE, {}, ["east", "west", "witness"], False),
+        ({"condition": Condition(exists=False)}, {}, ["east"], False),
+        (BARE, {"east": -1}, ["east"], False),
+        (BARE, {"witness": 1}, ["west"], False),
+    ],
+)
+def test_only_a_put_that_may_have_been_acknowledged_may_need_giving_up(offences, changes, emptied, rebooted, excused):
+    script = partial(ask_to_give_up, changes, emptied, rebooted, excused)
+    assert offences(partial(play, script), carry_bytes=CARRYING.carry_bytes) == ""

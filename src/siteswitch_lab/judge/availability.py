@@ -31,6 +31,11 @@ def quorums_of(plan: Plan) -> Iterator[Quorum]:
             yield Quorum(place, "rows", names if plan.has_patroni(place) else names[:1], 1)
 
 
+def recorded_quorums(record: Record) -> list[Quorum]:
+    plans = (step.result.get("quorums") for step in record.steps if step.role == "plan")
+    return msgspec.convert(next(plans, None) or [], list[Quorum])
+
+
 def disabled(record: Record, site: str) -> list[Span]:
     """When the site may have been unable to write."""
 
@@ -58,10 +63,9 @@ def _spans(
     record: Record, faults: tuple[str, ...], broken: Callable[[list[Quorum], set[str], set[frozenset[str]]], bool]
 ) -> list[Span]:
     """From the start of each fault that breaks it to the end of the step that mends it."""
-    plans = (step.result.get("quorums") for step in record.steps if step.role == "plan")
     # A record that names no nodes is judged by whole places.
     whole_places = [Quorum(place, role, [place], 1) for place in PLACES for role in ("keeper", "web")]
-    quorums = msgspec.convert(next(plans, None) or [], list[Quorum]) or whole_places
+    quorums = recorded_quorums(record) or whole_places
     spans, down, cuts, since = [], set[str](), set[frozenset[str]](), math.inf
     for step in (step for step in record.steps if step.role == "fault"):
         named = {node for quorum in quorums for node in quorum.nodes if {node, quorum.place} & {*step.args}}

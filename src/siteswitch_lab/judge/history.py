@@ -22,6 +22,7 @@ from siteswitch_lab.judge.record import (
     epoch_of,
     parse_version,
 )
+from siteswitch_lab.judge.takeovers import stalled_takeovers
 
 ANY_VERSION = 2**63
 LATE_SECONDS = 10  # How long after its answer, or its client's timeout, a write may still be given its version.
@@ -124,14 +125,7 @@ class History:
         self.caches_planted = {site for step in record.steps if step.name == "plant" for site in step.args}
         disks = (name for step in record.steps if step.name in ("wipe", "restore") for name in step.args)
         self.rows_went_back = {name.partition("-")[0] for name in disks if "-rows-" in name or "-" not in name}
-        # A replica that is frozen when its primary is killed lacks commits that got no answer, and may have been read.
-        self.stalled_takeovers, frozen = list[Step](), set[str]()
-        for step in record.steps:
-            nodes = {name for name in step.args if "-rows-" in name}
-            sites = {name.partition("-")[0] for name in frozen}
-            if step.name == "kill" and any(name.partition("-")[0] in sites for name in nodes):
-                self.stalled_takeovers.append(step)
-            frozen = frozen | nodes if step.name == "pause" else frozen - nodes
+        self._stalled_takeovers = list(stalled_takeovers(record))
         for step in record.steps:
             epoch, writer = step.result.get("epoch"), step.result.get("writer")
             if step.name in ("switch", "failover") and step.result.get("outcome") in MOVED and epoch and writer:
@@ -144,6 +138,10 @@ class History:
         self.failovers = self._failovers()
         self.writer_of = cache(self._writer_of)
         self.last_sent_before_epoch = cache(self._last_sent_before_epoch)
+
+    def takeovers_over(self, calls: list[Call]) -> list[Step]:
+        """The kills after which a stalled replica may have lacked one of these tries."""
+        return [one.kill for one in self._stalled_takeovers if any(map(one.may_undo, calls))]
 
     def may_be_carried(self, put: Call) -> bool:
         return not put.bare and max(put.size, 1) <= self._carry_bytes

@@ -11,6 +11,7 @@ from siteswitch.guard import OutcomeUnknown, Refused, carrying
 from siteswitch.protocol.cases import LOST, newest_by_key
 from siteswitch.protocol.holes import is_hole
 from siteswitch.protocol.keys import Key, Revision
+from siteswitch.protocol.lost_writes import REPLACED
 from siteswitch.protocol.versions import NEWER_THAN_ANY, Version, epoch_of, show
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.stores.base import Floors
@@ -148,12 +149,15 @@ def _awaits_a_delete(world: World, rows: MemoryRows, key: Key, version: Version)
 
 
 def _is_given_up(world: World, rows: MemoryRows, key: Key, version: Version) -> bool:
-    """Or a restore took it, it was listed, and the operator has declined the later row that stood for it."""
+    """Or a restore took it, its line ended as replaced by a later row, and the operator has declined that very row."""
     lines = [line for site in world.storage.sites.values() for line in site.findings(each=True) if line.key == key]
-    own = {line.state for line in lines if line.version == version}
-    declined = any(line.version > version and line.state == "discarded" for line in lines)
+    own = [line for line in lines if line.version == version]
+    if any(line.state == "given_up" for line in own):
+        return True
+    declined = {f"{REPLACED}: {show(line.version)}" for line in lines if line.state == "discarded"}
     taken = any(site.rows[0].lost_to_a_restore(version) for site in world.storage.sites.values())
-    return "given_up" in own or bool(own and declined and taken and version in rows.tables.losses)
+    went_with_it = any(line.state == "removed" and line.note in declined for line in own)
+    return went_with_it and taken and version in rows.tables.losses
 
 
 def _has(world: World, rows: MemoryRows, key: Key, version: Version) -> bool:

@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 from siteswitch.protocol import operations
 from siteswitch.protocol.journal import UNCONFIRMED, Fate
 from siteswitch.protocol.keys import Revision
+from siteswitch.protocol.requests import choosing
 from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import Version, show
 from siteswitch_lab.simulation.clients import Attempt, Record
@@ -81,14 +82,20 @@ class Custody:
         return all(site.shard(later.key).newest_held.get(later.key, 0) >= later.version for site in kept)
 
     def _was_let_go(self, write: Revision) -> bool:
-        """By an operator, whose choice a finding of that write or of a copy records."""
+        """By an operator, whose choice its finding records. Or that has ended in favour of a discarded conflict."""
         orders = [command.order for command in self._commands if not command.order.dry_run]
         chosen = any(isinstance(order, operations.Resolve) and order.key == write.key for order in orders)
         given_up = any(isinstance(order, operations.Reconcile) and order.give_up_on for order in orders)
         states = self._storage.states_of.get(write.version, set())
-        copies = () if write.deleted or is_row(write.key) else self._storage.carriers[write.key, write.data]
-        discarded = any("discarded" in self._storage.states_of.get(copy, ()) for copy in (write.version, *copies))
-        return (chosen and (discarded or "restored" in states)) or (given_up and "given_up" in states)
+        declined = "discarded" in states or ("removed" in states and self._went_with_a_conflict(write))
+        return (chosen and (declined or states >= {"conflict", "restored"})) or (given_up and "given_up" in states)
+
+    def _went_with_a_conflict(self, write: Revision) -> bool:
+        """That was its own later replay, or else it was the operator's earlier choice of that conflict."""
+        copies = () if write.deleted or is_row(write.key) else self._storage.copies.get((write.key, write.data), ())
+        request = self._storage.committed[write.version].request
+        discarded = (version for version, states in self._storage.states_of.items() if "discarded" in states)
+        return any((one > write.version and one in copies) or request == choosing(one) for one in discarded)
 
     def offences(self) -> Iterator[tuple[str, str]]:
         yield from self._replays_cross_nothing()

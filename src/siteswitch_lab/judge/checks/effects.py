@@ -60,7 +60,7 @@ def _was_undone(history: History, key_history: KeyHistory, write: Write, first: 
     seen = [call for call in (*key_history.reads, *write.calls) if call.acknowledged]
     last = max((call.sent for call in seen if call.version == first), default=math.inf)
     following = min((call.end for call in seen if call.version == again), default=0)
-    return any(last < kill.end and kill.start < following for kill in history.stalled_takeovers)
+    return any(last < kill.end and kill.start < following for kill in history.takeovers_over(write.calls))
 
 
 def _check_repeats(history: History, key_history: KeyHistory, write: Write, ledger: Ledger) -> None:

@@ -64,8 +64,8 @@ def _check_damage(history: History, ledger: Ledger) -> None:
     lines = {(line.kind, line.key): line for step in readings for line in step.findings}
     for key, line in _losses(lines):
         writes = list(history.keys[key].writes.values()) if key in history.keys else []
-        if history.stalled_takeovers and line.finding == "maybe_lost":
-            writes = [write for write in writes if any(call.acknowledged for call in write.calls)]
+        if line.finding == "maybe_lost":
+            writes = [w for w in writes if any(c.acknowledged for c in w.calls) or not history.takeovers_over(w.calls)]
         if (key, line.version) in reported:
             ledger.offend(TRUE_FINDINGS, key, f"{line.version} is lost in a failover's report, and again as damage")
         elif any(parse_version(line.version) in write.versions for write in writes) and not history.rows_went_back:

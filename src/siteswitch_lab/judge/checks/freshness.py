@@ -60,10 +60,10 @@ def _floors(history: History, key_history: KeyHistory, site: str) -> dict[float,
 
 
 def _may_be_undone(history: History, key_history: KeyHistory, read: Call) -> bool:
-    """It showed a write that got a 504, and a stalled replica took over afterwards."""
+    """It showed a write that got a 504 behind a stalled replica, which took over afterwards."""
     write = key_history.writes.get(read.write)
-    unanswered = write is not None and any(call.status == 504 for call in write.calls)
-    return unanswered and any(read.sent < kill.end for kill in history.stalled_takeovers)
+    unanswered = [call for call in write.calls if call.status == 504 and call.sent < read.end] if write else []
+    return any(read.sent < kill.end for kill in history.takeovers_over(unanswered))
 
 
 def _judge(history: History, key_history: KeyHistory, seen: Call, floor: int, ledger: Ledger) -> None:
