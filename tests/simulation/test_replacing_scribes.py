@@ -31,6 +31,7 @@ async def write_for(seconds, clients):
         await asyncio.sleep(0.05)
     attempts = await asyncio.gather(*writes)
     assert {attempt.outcome for attempt in attempts} == {"acknowledged"}
+    assert max(attempt.end - attempt.start for attempt in attempts) < 2
     return max(later - earlier for earlier, later in pairwise(sorted(attempt.end for attempt in attempts)))
 
 
