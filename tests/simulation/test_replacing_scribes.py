@@ -54,6 +54,19 @@ def test_a_spare_replaces_it_and_no_write_fails(fault, most_s, relays):
     assert run_script(partial(lose_the_scribe, fault, most_s), Layout(scribes=2, relays=relays)).offences == []
 
 
+async def crawl(wait_s, world, clients, faults, operator):
+    await asyncio.sleep(6 + wait_s)
+    stuttering = asyncio.create_task(stutter(world, scribe := world.state().scribe, 0.45, 0.05))
+    await asyncio.sleep(2)
+    assert world.state().scribe != scribe
+    stuttering.cancel()
+
+
+@pytest.mark.parametrize("wait_s", [0.01, 0.04, 0.07])
+def test_a_slow_one_is_replaced_wherever_the_spares_calls_fall_in_its_stops(wait_s):
+    assert run_script(partial(crawl, wait_s), SPARE).offences == []
+
+
 async def disturb(how, world, clients, faults, operator):
     await asyncio.sleep(6)
     epoch, send = world.state().epoch, world.links.send

@@ -14,6 +14,7 @@ from siteswitch.runtime import clock
 from siteswitch.site import Site
 
 TICK_S = 0.1
+_LONG_STOP_TICKS = 3
 _UNHEARD_S, _LATELY_S = 0.2, 1.0
 _SETTLING_IN_S = 5.0
 """A new scribe is given this long, which bounds how often two slow ones change places."""
@@ -24,7 +25,7 @@ class Vigil:
         self._site, self._name, self._journal = site, name, site.journal
         self._epoch, self._epoch_began = 0, 0.0
         self._ping: asyncio.Task[Any] | None = None
-        self._silent = self._refused = 0
+        self._silent = self._refused = self._in_a_row = self._uncounted = 0
         self._missed_at: dict[str, float] = {}
         """When each keeper last said that it had missed a heartbeat."""
 
@@ -40,11 +41,21 @@ class Vigil:
         if ping := self._ping:
             failure = ping.exception() if ping.done() else TimeoutError()
             self._refused = self._refused + 1 if isinstance(failure, NotDelivered) else 0
-            self._silent = min(self._silent + 1, 2 * self._patience()) if failure else max(0, self._silent - 2)
+            self._count(answered=not failure)
             if failure:
                 site.tasks.spawn(journal.survey())
         if not ping or ping.done():
             self._ping = site.tasks.spawn(site.network.call(state.scribe, Ping(), 2 * site.config.detection_seconds))
+
+    def _count(self, *, answered: bool) -> None:
+        """A crawling scribe can answer twice as it wakes, so the first two answers after a long stop earn nothing."""
+        if not answered:
+            self._silent, self._in_a_row = min(self._silent + 1, 2 * self._patience()), self._in_a_row + 1
+            self._uncounted = 2 if self._in_a_row >= _LONG_STOP_TICKS else self._uncounted
+        elif self._uncounted:
+            self._uncounted, self._in_a_row = self._uncounted - 1, 0
+        else:
+            self._silent, self._in_a_row = max(0, self._silent - 2), 0
 
     def accuses(self) -> bool:
         """The keepers must have missed it too, or two scribes that cannot reach each other would take turns."""
