@@ -8,8 +8,8 @@ from dataclasses import replace
 import pytest
 
 from siteswitch.guard.admission import Admission
+from siteswitch.guard.evictions import Evictions
 from siteswitch.guard.lease import Lease
-from siteswitch.guard.writes import Writer
 from siteswitch.journal.keeper import Keeper
 from siteswitch.journal.log import Log
 from siteswitch.payload import Payload
@@ -86,10 +86,10 @@ def no_digest_check(patch):
 
 
 def no_cache_eviction(patch):
-    async def evict(self, index, objects):
+    async def evict(self, objects):
         return [None] * len(objects)
 
-    patch(Writer, "_evict", evict)
+    patch(Evictions, "evict", evict)
 
 
 def no_keeper_catch_up(patch):

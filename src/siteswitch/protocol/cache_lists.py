@@ -59,4 +59,5 @@ def with_claim(required: Mapping[str, Version], name: str, version: Version) -> 
     """A server's claim replaces that of the one before, and has its node emptied."""
     node, is_server, _ = name.partition(_ON)
     replaced = _claims(required, server_claim(node, "")) if is_server else {}
-    return {other: at for other, at in required.items() if other not in replaced} | {node: version, name: version}
+    kept = {other: at for other, at in required.items() if other not in replaced}
+    return kept | {name: version, node: max(version, required.get(node, 0))}

@@ -5,9 +5,10 @@ import math
 
 from msgspec.structs import replace
 
+from siteswitch.protocol.cache_lists import with_claim
 from siteswitch.protocol.journal import LANES, Incarnation, Lane
 from siteswitch.protocol.leases import MAX_DELETES
-from siteswitch.protocol.messages.scribes import Announce, Marks, marks_every_s
+from siteswitch.protocol.messages.scribes import DISTRUST_AHEAD_S, Announce, Distrust, Marks, marks_every_s
 from siteswitch.protocol.versions import Version, sequence_of
 from siteswitch.replication.trust import watch
 from siteswitch.scribe.term import Term
@@ -54,6 +55,15 @@ def announce(term: Term, call: Announce) -> Version:
                 term.amend_site(name, overcollected=True)
     incarnations, last_rollback = before.incarnations | {call.shard: news}, max(before.last_rollback, news.owed)
     return term.amend_site(call.site, urgent=True, incarnations=incarnations, last_rollback=last_rollback)
+
+
+def distrust(term: Term, call: Distrust) -> Version:
+    if call.through > (version := term.distrust(call.site, call.store)):
+        required = with_claim(term.state.sites[call.site].required, call.store, call.through)
+        term.amend_site(call.site, required=required)
+        # Should writes stop, heartbeats alone would take minutes to reach it.
+        asyncio.get_running_loop().call_later(2 * DISTRUST_AHEAD_S, term.skip_to, call.through)
+    return version
 
 
 async def pass_over_caches(site: Site, term: Term, caches: set[str]) -> None:
