@@ -69,7 +69,7 @@ With nothing wrong that gap was 0.1 to 0.2 s. No request failed for good, and th
 The first column is from another client, at `35bcc30`. The floor for a frozen primary is about 1.3 s: 0.7 to detect it, 0.15 for three writes to etcd and the promotion,
 three round trips to announce the incarnation, settle the open intents and clear the readers, and two for the first write.
 A later run with `pg_rewind`, at 61, gave 2.4 s for a killed primary, 1.9 frozen and 1.6 slow. Those 0.15 s are in fact about 0.25, of which 0.2 pass between winning `/sync` and the order to promote.
-No node was given up wrongly in any run, though the load average reached 220 on 32 cores.
+[Later work](failing-nodes.md) found why. No node was given up wrongly in any run, though the load average reached 220 on 32 cores.
 
 ## What we got wrong
 

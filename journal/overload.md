@@ -51,7 +51,4 @@ A process that runs for 50 ms in every 500 passes its health checks, which allow
 With [slow_web.py](overload/slow_web.py), six processes behind HAProxy and a load of about 90, the p99 from 2 s on was 468, 458 and 446 ms without `?prompt`, and 40, 30 and 26 ms with it. No read failed.
 A process that is slow because its core is, and is never stopped for 0.1 s, is not noticed.
 
-## Not done: writes while a cache node is away
-
-Each such write records a `Distrust` and waits for every reader, which doubles its time. It cannot rely on an earlier write's record, since an auditor may have emptied the node since, and a reader filled it with the old row.
-A record that demands a mark some seconds' worth of versions ahead would cover all the writes below that mark. We have not modelled it.
+Writes while a cache node is away have [a page of their own](absent-cache.md).

@@ -47,7 +47,7 @@ This is one run of `bench death` on `ha`, at 40 writes a second and a load of 52
 | A relay: the slowest write | 1.4 | 1.7 | 0.6 |
 | A web process: the gap in deletes | 1.5 | 1.8 | 1.6 |
 
-Deletes were so rare that their gap reached 1.9 s with no fault, so the last row is only a bound. The write of 3.7 s was not traced. By the code, a guard whose parcel the new scribe does not know still asks the frozen one, for 3.2 s.
+Deletes were so rare that their gap reached 1.9 s with no fault, so the last row is only a bound. The write of 3.7 s was [traced and mended later](failing-nodes.md#the-scribe).
 
 ## Tests
 
