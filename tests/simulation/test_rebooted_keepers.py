@@ -87,6 +87,20 @@ def test_rebooted_keepers_can_together_deny_that_a_parcel_was_safe(emptied):
     assert offences(partial(cut_all_power_before_a_parcel_leaves, emptied)) == []
 
 
+async def lose_the_witness_again_before_the_database_is_back(scene):
+    scene.intercept(Ship, lambda *_: asyncio.Event().wait())
+    with contextlib.ExitStack() as slow_start:
+        async with power_cut_under_a_put(scene, "east", "west", "witness"):
+            slow_start.enter_context(scene.faults.hung(scene.world.storage.sites["east"].servers["rows"]))
+        scene.ending.enter_context(scene.faults.stopped("witness"))
+    await until(lambda: scene.world.storage.sites["east"].rows[0].tables.losses)
+    assert (await scene.operator.order(Reconcile())).outcome == "done"
+
+
+def test_they_finish_their_refill_so_that_any_two_can_deny_it_later():
+    assert offences(lose_the_witness_again_before_the_database_is_back) == []
+
+
 async def put_the_old_site_back_to_before_an_answer(witness, scene):
     """East's keeper and database both go back unnoticed, so only the witness has held the put's outcome."""
     world, faults, keeper = scene.world, scene.faults, "east-keeper-0"
