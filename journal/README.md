@@ -48,7 +48,7 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [quicker-detection](quicker-detection.md) | A dead or slow scribe, relay or reader is passed over sooner. |
 | [slow-auditors](slow-auditors.md) | One function chooses an auditor, and passes over a slow one. |
 | [journal-or-replication](journal-or-replication.md) | The journal stays beside the stores' replication. |
-| [quicker-takeovers](quicker-takeovers.md) | A patch that waits for a failing seed |
+| [quicker-takeovers](quicker-takeovers.md) | Three older faults that they showed |
 
 ## The stores
 

@@ -84,4 +84,4 @@ A failover opened in 1.8 s with a scribe frozen at the new site, and 1.9 s with 
 The drill `stalled-replica` now lets the replica take over by itself. In two runs of four a client read a write that had got a 504, which the takeover then undid. The guarantees allow that, and the checker did not, so it now does behind a stalled replica.
 The write becomes readable because we cancel its wait for the replica after 5 s.
 
-As these changes moved the simulator's timing, seeds 112 and 186 each failed `true_report` at one commit: damage listed a write that its own site had replaced. Neither was traced, and neither fails now.
+These changes moved the simulator's timing, and so showed [three older faults](quicker-takeovers.md).

@@ -1,7 +1,14 @@
-# Quicker takeovers, left out for now
+# The quicker takeovers waited for three seeds
 
-[This patch](variants/quicker-takeovers.patch) settles a deposed primary's writes sooner, stops asking a replaced scribe, and replaces a crawling one whatever its rhythm. It also has the matrix of failing nodes, as measured with it.
-A frozen primary then stopped its shard's writes for 1.7 s in three runs on a quiet machine. Without it that took 3.0 to 3.2 s, on a busy one.
+[These changes](failing-nodes.md) settle a deposed primary's writes sooner, stop asking a replaced scribe, and replace a crawling one whatever its rhythm. Another is for [an absent cache node](absent-cache.md).
+At first we left them all out, because three of the simulator's seeds failed, each at some step of the work. An expected failure for one, with the other two passing by luck, would have hidden whatever they had found.
 
-It is not in the product, because with it the simulator's seed 155 fails `progress`. After keepers reboot, lines for puts that never committed appear to block the repair of two lost writes. The patch probably only exposes that, which is a known issue.
-Seeds 112 and 186 each listed a replaced write as damage at steps on the way, and neither is traced. Those three come first.
+We ran 112 and 186 at each earlier commit of the work, and traced all three where they failed. None came from the changes, which had only moved their timing.
+
+| Seed | What it had found |
+| --- | --- |
+| 112 | [A restart that was announced twice](bugs/restart-announced-twice.md) |
+| 186 | [A needless conflict after a restore and a failover](bugs/refill-leaves-a-needless-conflict.md) |
+| 155 | [Lines that needed `--give-up-on` after keepers had rebooted](bugs/rebooted-keepers-need-a-give-up.md) |
+
+A seed that passes after other changes proves nothing. So each fix was also applied to the commit at which its seed had failed, where the same storm then passed. Each has a script that fails without it.
