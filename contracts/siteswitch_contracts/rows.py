@@ -282,6 +282,13 @@ async def test_copies_arrive_in_any_order_and_any_number_of_times_past_the_fence
     assert await head(rows, A) == Head(A, v(3), False, v(2), BODY, ())
 
 
+async def test_the_versions_of_many_keys_come_at_once_as_far_as_they_are_asked_for(rows):
+    await rows.copy_in([revision(A, 1), revision(B, 2), tombstone(A, 3), revision(B, 4)])
+    assert await rows.versions_of([A, B, A], v(3)) == [v(3), v(2), v(1)]
+    assert await rows.versions_of([B], v(9)) == [v(4), v(2)]
+    assert await rows.versions_of([B], v(1)) == await rows.versions_of([], v(4)) == []
+
+
 async def test_a_write_overwrites_only_a_revision_that_is_no_tombstone(writer):
     await writer.copy_in([revision(B, 2), tombstone(B, 4), revision(B, 6)])
     assert await writer.overwrites([(A, v(9)), *((B, v(n)) for n in range(1, 8))]) == {v(3), v(4), v(7)}

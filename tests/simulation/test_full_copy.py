@@ -3,6 +3,7 @@
 import asyncio
 import copy
 from functools import partial
+from itertools import count
 
 import pytest
 from steps import FILE, until, write
@@ -10,7 +11,9 @@ from steps import FILE, until, write
 from siteswitch.protocol.journal import LANES
 from siteswitch.protocol.operations import Audit, Failover, Reconcile
 from siteswitch.replication import pace, transfer
+from siteswitch.scrub import copy as full_copy
 from siteswitch.stores.base import StoreError
+from siteswitch_lab.simulation.application import KIND, transact
 from siteswitch_lab.simulation.clients import FILES, KEYS
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
@@ -152,3 +155,27 @@ async def cut_a_copy_of_rows_short(world, clients, faults, operator):
 
 def test_a_copy_of_rows_that_is_cut_short_goes_on_where_it_was():
     assert run_script(cut_a_copy_of_rows_short, Layout(journal_records=150)).offences == []
+
+
+async def copy_a_table_that_keeps_growing(world, clients, faults, operator):
+    """Each transaction inserts ten rows with rising keys, and changes the ten before."""
+    faults.loses_data, [rows] = True, world.storage.sites["west"].rows
+
+    async def insert():
+        for first in count(step=10):
+            names = [f"serial-{number:06}" for number in range(first, first + 20)]
+            assert (await transact(world, "east-web-0", names)).outcome == "acknowledged"
+
+    await asyncio.sleep(2)
+    inserting = asyncio.create_task(insert())
+    await asyncio.sleep(4)
+    rows.restore(Tables(marks={lane: [0] for lane in LANES}))
+    await asyncio.sleep(10)
+    assert world.events.reached["log: copying %s from %s"] and not inserting.done()
+    assert rows.serves() and rows.head((KIND, "serial-000000"))
+    inserting.cancel()
+
+
+def test_a_full_copy_ends_though_rows_keep_coming_behind_its_last_key(monkeypatch):
+    monkeypatch.setattr(full_copy, "_PAGE", 200)
+    assert run_script(copy_a_table_that_keeps_growing, Layout(journal_records=150)).offences == []

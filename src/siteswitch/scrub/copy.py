@@ -19,7 +19,7 @@ from siteswitch.protocol.messages.scribes import Distrust
 from siteswitch.protocol.naming import shard_name
 from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.trust import Record
-from siteswitch.protocol.versions import ORIGIN, Version
+from siteswitch.protocol.versions import NEWER_THAN_ANY, ORIGIN, Version
 from siteswitch.protocol.voids import is_void
 from siteswitch.replication.bodies import body_size
 from siteswitch.replication.losses import set_aside, take_refusals
@@ -28,7 +28,6 @@ from siteswitch.replication.transfer import Wanted
 from siteswitch.replication.trust import watch
 from siteswitch.replication.trust.abandoned import Range, abandoned_ranges
 from siteswitch.runtime.limiter import Priority
-from siteswitch.runtime.tasks import each
 from siteswitch.scrub.bodies import Damage, compare_names, unlisted
 from siteswitch.scrub.listing import sharing
 from siteswitch.scrub.mend import can_fetch, fetch, mend
@@ -44,7 +43,6 @@ from siteswitch.stores.snapshot import Snapshot
 log = logging.getLogger(__name__)
 _PAGE = 5_000
 _PAGES_TO_A_STAGE = 20
-_HISTORIES_AT_ONCE = 4
 _ACCEPTED = "accepted backup"
 _CURSOR = "full copy"
 
@@ -158,7 +156,7 @@ async def _take_rows(site: Site, cell: Cell, theirs: Record, tally: Tally) -> Ve
         await rows.set_bookmark(_CURSOR, "")
         await _take_records(site, cell, theirs, voids, abandoned)
         reached = _Reached(mark)
-    decided, mark, remaining = mark, reached.mark, pages(source, reached.key, _PAGE)
+    decided, mark, remaining = mark, reached.mark, _pages_to_the_end(source, reached.key)
 
     async def stage() -> AsyncIterator[list[Wanted]]:
         nonlocal decided
@@ -171,7 +169,8 @@ async def _take_rows(site: Site, cell: Cell, theirs: Record, tally: Tally) -> Ve
             decided = (await _expect_lasting(source, theirs)).mark("rows")
             await rows.copy_in(undecided)
             await rows.copy_in(await _tombstones(source, heads))
-            await rows.copy_in(await _decided(source, set(page).difference(heads), mark))
+            # Adopted rows come as they were at the mark. Later transactions may be undecided, and are in the journal.
+            await rows.copy_in(await _histories(source, set(page).difference(heads), mark))
             live = [head for head in heads if not head.deleted]
             held = await rows.holds([(head.key, head.version) for head in live])  # The copy may have been cut short.
             reached.key = page[-1].key
@@ -184,6 +183,14 @@ async def _take_rows(site: Site, cell: Cell, theirs: Record, tally: Tally) -> Ve
         await rows.set_bookmark(_CURSOR, "" if reached.key == before else json.encode(reached).decode())
         if reached.key == before:
             return mark
+
+
+async def _pages_to_the_end(source: Rows, after: Key | None) -> AsyncIterator[list[Head]]:
+    """A short page has the last of the keys that existed at the mark. While keys keep rising, none is ever empty."""
+    async for page in pages(source, after, _PAGE):
+        yield page
+        if len(page) < _PAGE:
+            return
 
 
 async def _take_records(site: Site, cell: Cell, before: Record, voids: list[Range], abandoned: list[Range]) -> None:
@@ -218,11 +225,6 @@ async def _tombstones(source: Rows, heads: list[Head]) -> list[Revision]:
     return [own.get(h.last_delete) or Revision(h.key, h.last_delete, deleted=True) for h in heads if h.last_delete]
 
 
-async def _decided(source: Rows, heads: set[Head], mark: Version) -> list[Revision]:
-    """These adopted rows as they were at the mark. Later transactions may be undecided, and come from the journal."""
-    return [revision for revision in await _histories(source, heads) if revision.version <= mark]
-
-
-async def _histories(source: Rows, heads: Iterable[Head]) -> list[Revision]:
-    histories = await each(sorted(head.key for head in heads), source.history, _HISTORIES_AT_ONCE)
-    return [revision for history in histories for revision in history]
+async def _histories(source: Rows, heads: Iterable[Head], through: Version = NEWER_THAN_ANY) -> list[Revision]:
+    keys = sorted(head.key for head in heads)
+    return await source.revisions(await source.versions_of(keys, through)) if keys else []
