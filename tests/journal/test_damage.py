@@ -115,6 +115,16 @@ def test_a_journal_with_the_receipts_of_0_5_0_opens_whole(tmp_path, releases):
     assert (facts, len(entries)) == (Facts(promised=7, amnesiac=False), 11_995)
 
 
+async def test_a_mended_keeper_admits_that_it_has_lost_its_voided_entries(tmp_path):
+    path, config = tmp_path / "west", SimpleNamespace(keepers=lambda: {"west": ("west",)}, find=lambda name: (name,))
+    with contextlib.closing(Log(path)) as log:
+        log.append(ENTRIES)
+        log.keep_voided(ENTRIES[50].version)
+        log.sync(FACTS)
+    await Mender(config, "west", SimpleNamespace(), path).run()
+    assert held(path) == (replace(FACTS, emptied_through=ENTRIES[-1].version), ENTRIES)
+
+
 async def test_two_damaged_keepers_mend_each_other_with_the_third_place_gone(tmp_path):
     places = {place: (place,) for place in ("east", "west", "witness")}
     config = SimpleNamespace(keepers=lambda: places, find=lambda name: (name,))

@@ -61,7 +61,8 @@ class Mender:
 
     async def _copy(self, old: Log, fresh: Log) -> None:
         facts, after = old.facts(), old.start
-        facts.emptied_through = old.end  # Its voided entries are not copied.
+        if _may_have_voided(old):  # Those entries are not copied.
+            facts.emptied_through = old.end
         while after < old.end:
             entries = _readable(old, after) or await self._fetch(old, after, facts.safe)
             if entries[0].previous != after:  # The peer has collected those before, so nobody needs them.
@@ -92,6 +93,13 @@ def _readable(disk: Log, after: Version) -> list[Entry]:
     with contextlib.suppress(Damaged):
         entries.extend(itertools.islice(disk.entries(after), _COPIED_AT_ONCE))
     return entries
+
+
+def _may_have_voided(disk: Log) -> bool:
+    try:
+        return next(disk.voided(0), None) is not None
+    except Damaged:
+        return True
 
 
 def _remove(path: Path) -> None:
