@@ -71,7 +71,7 @@ async def lose_the_current_body(world, clients, faults, operator):
     await strand_a_write(clients, faults, operator, file)
     west = world.storage.sites["west"]
     del west.bodies["blobs"].objects[file, west.shard(file).head(file).version]
-    _, current = await world.ask(controller, world.services[controller].conflict(file, None), 5)
+    _, current, _ = await world.ask(controller, world.services[controller].conflict(file, None), 5)
     assert current.payload == "missing"
 
 
@@ -87,7 +87,7 @@ async def wipe_the_old_sites_rows_and_the_writers_blobs(world, clients, faults, 
     world.storage.sites["west"].bodies["blobs"].wipe()
     await asyncio.sleep(30)
     [attempt] = [attempt for attempt in clients.record.attempts if attempt.version == version]
-    stranded, _ = await world.ask(controller, world.services[controller].conflict(file, None), 5)
+    stranded, _, _ = await world.ask(controller, world.services[controller].conflict(file, None), 5)
     assert stranded.payload.read() == attempt.change.body
     assert (await operator.order(Resolve(file, "stranded"))).outcome == "done"
     assert (await clients.read(file, "west")).found.data == attempt.change.data
@@ -123,7 +123,7 @@ def test_a_conflict_that_no_site_holds_is_not_taken_for_an_older_one_and_says_ho
 async def edit_after_the_comparison(keep, world, clients, faults, operator):
     controller = "west-controller-0"
     await strand_a_write(clients, faults, operator)
-    _, shown = await world.ask(controller, world.services[controller].conflict(PAGE, None), 5)
+    _, shown, _ = await world.ask(controller, world.services[controller].conflict(PAGE, None), 5)
     edit = await clients.write(clients.new_put(PAGE), "west")
     assert (await operator.order(Resolve(PAGE, keep, expect_version=shown.version))).outcome == "refused"
     assert (await clients.read(PAGE, "west")).found.data == edit.change.data

@@ -62,7 +62,7 @@ async def resend_over_a_delete(keep, *cast):
     if (await stage.order(Rejoin("east"))).counts != {"conflict": 1}:
         return False
     controller = "west-controller-0"
-    stranded, _ = await stage.world.ask(controller, stage.world.services[controller].conflict(PAGE, None), 5)
+    stranded, _, _ = await stage.world.ask(controller, stage.world.services[controller].conflict(PAGE, None), 5)
     assert stranded.payload is None
     assert (await stage.order(Resolve(PAGE, keep))).outcome == "done"
     return head(stage).deleted == (keep == "stranded")
