@@ -5,7 +5,7 @@ import sys
 import pytest
 
 from siteswitch_lab.simulation.layout import ALL, MIXED
-from siteswitch_lab.simulation.run import LOSS_PATH, run_seeds
+from siteswitch_lab.simulation.run import LOSS_PATH, run_bursts, run_seeds
 
 
 @pytest.mark.parametrize("seed", LOSS_PATH)
@@ -26,6 +26,13 @@ def test_they_hold_with_carried_puts(seed):
 def test_they_hold_when_bare_losses_are_repaired_at_once(seed):
     """Add `--repair`."""
     [outcome] = run_seeds([seed], repair=True)
+    assert not outcome.offences, outcome.offences[0]
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_they_hold_when_a_disaster_meets_a_burst_of_resends(seed):
+    """Add `--bursts`, with `--carry some` for an odd seed."""
+    [outcome] = run_bursts([seed], carry_bytes=MIXED if seed % 2 else 0)
     assert not outcome.offences, outcome.offences[0]
 
 

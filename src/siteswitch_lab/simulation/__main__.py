@@ -5,7 +5,7 @@ import click
 
 from siteswitch_lab.simulation.layout import ALL, MIXED
 from siteswitch_lab.simulation.paths import declared
-from siteswitch_lab.simulation.run import run_seeds
+from siteswitch_lab.simulation.run import run_bursts, run_seeds
 
 _CARRY = {"none": 0, "some": MIXED, "all": ALL}
 
@@ -23,12 +23,20 @@ def _seeds(text: str) -> range:
 @click.option("--lose-data", is_flag=True, help="Have stores lose data in every seed, not only in one of five.")
 @click.option("--carry", type=click.Choice(list(_CARRY)), default="none", help="Which puts ride in the journal.")
 @click.option("--repair", is_flag=True, help="Repair at once in every seed, not only in half of those from 200 on.")
-def main(seeds: range, jobs: int, trace: int, paths: bool, lose_data: bool, carry: str, repair: bool) -> None:
+@click.option("--bursts", is_flag=True, help="In place of the storm, end bursts of resends with disasters.")
+def main(
+    seeds: range, jobs: int, trace: int, paths: bool, lose_data: bool, carry: str, repair: bool, bursts: bool
+) -> None:
     """Run the harness under simulated faults, and exit 1 if a promise was broken."""
     started, simulated_seconds, failed = time.monotonic(), 0.0, 0
     times: Counter[str] = Counter()
     runs: Counter[str] = Counter()
-    for outcome in run_seeds(seeds, 1 if trace else jobs, trace, lose_data, _CARRY[carry], repair):
+    jobs = 1 if trace else jobs
+    if bursts:
+        outcomes = run_bursts(seeds, jobs, trace, _CARRY[carry])
+    else:
+        outcomes = run_seeds(seeds, jobs, trace, lose_data, _CARRY[carry], repair)
+    for outcome in outcomes:
         times += outcome.reached
         runs.update(outcome.reached.keys())
         simulated_seconds += outcome.simulated_seconds

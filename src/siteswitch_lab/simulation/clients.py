@@ -56,6 +56,7 @@ class Attempt:
     outcome: Literal["acknowledged", "refused", "unknown"] = "unknown"
     version: Version = 0
     carried: bool = False
+    refusal: type[Refused] | None = None
 
 
 @dataclass
@@ -117,7 +118,7 @@ class Clients:
             world.note_write(receipt.version)
             self._writer, self._seen[change.key] = site, receipt.version
         except Refused as refusal:
-            attempt.outcome, told = "refused", type(refusal).__name__
+            attempt.outcome, attempt.refusal, told = "refused", type(refusal), type(refusal).__name__
             if isinstance(refusal, WrongSite):
                 self._writer = refusal.site
         except (OutcomeUnknown, Gone) as error:

@@ -4,7 +4,7 @@ from collections.abc import Iterator, Sequence
 
 from siteswitch.protocol import operations
 from siteswitch.protocol.journal import UNCONFIRMED, Fate
-from siteswitch.protocol.keys import Revision
+from siteswitch.protocol.keys import Revision, Write
 from siteswitch.protocol.requests import choosing
 from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import Version, show
@@ -25,9 +25,15 @@ class Custody:
 
     def _judge_release(self, site: str, version: Version) -> None:
         """A site is about to drop its stranded copy of this write."""
-        if (write := self._storage.committed.get(version)) and not self._has_ended(write.revision):
+        write = self._storage.committed.get(version)
+        if write and not (self._has_ended(write.revision) or self._repeats_an_applied_try(write)):
             what = f"{write.revision.key[1]} {show(version)}"
             self._world.events.offend(_RULE, f"{site} dropped the stranded write {what}, which had not ended")
+
+    def _repeats_an_applied_try(self, resend: Write) -> bool:
+        """It committed ahead of its own first try, which the failover then applied from the journal, and kept."""
+        kept = (self._storage.committed[version] for version in self._storage.applied - self._storage.ever_lost)
+        return bool(resend.request) and any(first.request == resend.request for first in kept)
 
     def _has_ended(self, write: Revision) -> bool:
         if is_row(write.key) and not any(

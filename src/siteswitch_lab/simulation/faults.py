@@ -284,10 +284,13 @@ class Faults:
         await self._a_while()
         await self.restore(server, backup)
 
-    async def restore(self, server: Server, backup: Tables) -> None:
-        if (state := self._world.state()) and not state.failover and state.writer == server.process.place:
+    def announce_restore(self, site: str) -> None:
+        if (state := self._world.state()) and not state.failover and state.writer == site:
             for tell in self.before_undoing:
                 tell(state.operation, state.writer)
+
+    async def restore(self, server: Server, backup: Tables) -> None:
+        self.announce_restore(server.process.place)
         if self._is_last_copy():
             self._world.events.reach("the only whole rows were restored")
             self.last_copies.append(LastCopy(server.store, server.store.lacking_in(backup)))

@@ -19,7 +19,7 @@ from siteswitch.protocol.journal import LANES
 from siteswitch.protocol.operations import Rejoin
 from siteswitch.protocol.versions import ORIGIN
 from siteswitch.runtime import clock
-from siteswitch_lab.simulation import paths
+from siteswitch_lab.simulation import bursts, paths
 from siteswitch_lab.simulation.application import run_application
 from siteswitch_lab.simulation.clients import Clients
 from siteswitch_lab.simulation.custody import Custody
@@ -96,6 +96,16 @@ def run_seeds(
             partial(_run, None, partial(storm, lose_data=lose_data, repair=repair), verbosity, carry_bytes=carry_bytes),
             seeds,
         )
+
+
+def run_bursts(seeds: Iterable[int], jobs: int = 1, verbosity: int = 0, carry_bytes: int = 0) -> Iterator[Outcome]:
+    """As `run_seeds`, with the storm of `bursts.py`."""
+    with multiprocessing.get_context("fork").Pool(jobs, maxtasksperchild=1) as pool:
+        yield from pool.imap(partial(_run_bursts, verbosity, carry_bytes), seeds)
+
+
+def _run_bursts(verbosity: int, carry_bytes: int, seed: int) -> Outcome:
+    return _run(bursts.draw_layout(seed, carry_bytes), bursts.storm, verbosity, seed)
 
 
 def run_script(script: Script, layout: Layout, verbosity: int = 1) -> Outcome:

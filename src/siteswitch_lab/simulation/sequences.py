@@ -80,6 +80,7 @@ class Stage:
             if faults.loses_data and faults.forgetful_site != site:
                 return asyncio.gather(*list[asyncio.Future[None]]())
             faults.loses_data, faults.forgetful_site = True, site
+            faults.announce_restore(site)
             for book, backup in zip(storage.casebooks, books, strict=True):
                 book.restore(backup)
             return asyncio.gather(*map(faults.restore, storage.servers["rows"], rows))
