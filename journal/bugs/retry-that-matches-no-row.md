@@ -9,12 +9,13 @@ The site was then lost. The failover left the first transaction out, so both sit
 **Cause.** A transaction drops its locks a round trip before its outcome is safe, or 3 s before if its process dies. A later one that changes a row is acknowledged only after it.
 One that changes none has no intent, and so had no place in that order. It only asked the scribe whether this site takes writes.
 
-The same kind had four more members:
+The same kind had five more members:
 
 - The standby's readers might not have heard of the first delete yet.
 - A scribe that is cut off goes on saying that it takes writes for 2 s.
 - The first commit's wait for the replica might have been cancelled, so that a takeover would undo it. A commit that has written nothing does not wait for the replica.
 - Django's `QuerySet.delete` may look for the rows first, and send no `DELETE` at all.
+- `RESET ALL` clears the setting by which the guard knows of such a write. The first fix missed that, and a recheck of 20 forms of the statement found it.
 
 | Option | Why not |
 | --- | --- |
@@ -26,8 +27,10 @@ The same kind had four more members:
 **Fix.** Before it commits, the transaction calls `AwaitEarlier`. The scribe waits for the fate of each transaction that has its place, and then makes an entry safe.
 The guard waits until the readers know of the newest delete, unless it has seen that already. The commit writes to the log, and so waits for the replica.
 In a Django request that may write, a queryset's `delete` that finds nothing sends a `DELETE` all the same.
+The trigger also draws a transaction id and takes an advisory lock, which no `RESET` clears.
 
 **Cost.** A write that matches no row takes one round trip, or up to three beside other writes, where it took none. It keeps its connection and its locks meanwhile.
+A transaction that writes only to other tables costs one more query.
 
 **What stays.** A read can show a commit that is not safe yet, and so can an error such as a broken unique constraint. Neither acknowledges anything.
 The manual advised looking for the row after `OutcomeUnknown`. It now says to send the write again.

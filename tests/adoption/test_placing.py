@@ -64,8 +64,9 @@ async def test_a_transaction_that_began_at_the_standby_is_refused_after_a_switch
     assert (await app.agree("app_customers"), len(await app.agree("app_orders"))) == (["(1)"], 1)
 
 
-async def test_only_the_writer_may_say_that_no_row_matched(app):
-    nothing = "DELETE FROM app_customers WHERE id = -1"
+@pytest.mark.parametrize("then", ["", "; RESET ALL"])
+async def test_only_the_writer_may_say_that_no_row_matched(app, then):
+    nothing = f"DELETE FROM app_customers WHERE id = -1{then}"
     await app.write(nothing)
     async with app.guard(app.standby) as opened, app.connect(app.standby) as connection:
         with pytest.raises(guard.WrongSite):

@@ -23,6 +23,9 @@ R = TypeVar("R")
 
 _TEXT = 25
 """The number of PostgreSQL's type."""
+_TRIED = """SELECT true FROM pg_locks
+            WHERE pid = pg_backend_pid() AND locktype = 'advisory' AND (classid, objid) = (21335, (-24)::oid)"""
+"""Finds the lock that `capture` takes, if a RESET ALL has cleared its setting."""
 _AWAIT_REPLICA = """SELECT set_config('synchronous_commit', 'on', true) AS a,
                            set_config('client_min_messages', 'warning', true) AS b,
                            pg_logical_emit_message(true, 'siteswitch', '')::text AS c"""
@@ -278,6 +281,7 @@ async def _changes(connection: Any) -> _Changes:
                          current_setting('siteswitch.placings', true) <> '' AS e,
                          convert_to(coalesce(current_setting('siteswitch.actor', true), ''), 'UTF8') AS f"""
     [(watched, isolation, wrote, installed, tried, actor)] = await query(connection, settings)
+    tried = tried or (wrote and installed and await query(connection, _TRIED))
     changes = f"SELECT * FROM siteswitch_tables.checked_rows({MAX_ROWS}, {MAX_BYTES})"
     rows = await query(connection, changes) if watched == "on" else []
     unverified = "{}"

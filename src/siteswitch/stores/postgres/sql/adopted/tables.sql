@@ -4,6 +4,7 @@
 --
 -- The settings of each function that is called from outside are filled in by tables.py.
 -- Advisory locks, after those of ../locks.sql:  -20 placing rows,  -21 removals,  -22 setting a sequence.
+-- -24 is only ever shared, and marks a transaction that has tried to write.
 
 GRANT USAGE ON SCHEMA siteswitch_tables TO PUBLIC;
 
