@@ -1,7 +1,7 @@
 """A storm of another kind: short bursts of writes and resends on three keys, each of which ends in a disaster.
 
-The guards' calls to their scribe are lost or late meanwhile. So a recovery meets many writes of one key with no outcome,
-among them several tries of one request, which an ordinary storm seldom leaves.
+The guards' calls to their scribe are lost or late meanwhile. So a recovery meets many writes of one key with no
+outcome, among them several tries of one request, which an ordinary storm seldom leaves.
 """
 
 import asyncio
