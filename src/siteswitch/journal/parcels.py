@@ -26,8 +26,13 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 _REPLY_BYTES = 1 << 20
 _ANSWER_S = 15.0
-_PASS_ON_S = 2.0
+_PASS_ON_S = _CONNECT_S = 2.0
 _REFILLED_AT_ONCE = 500
+
+
+async def open_channels(journal: Journal) -> None:
+    """Parcels have connections of their own, and a new one costs two round trips."""
+    await journal.ask(Keep(0, []), _CONNECT_S)
 
 
 async def fetch_parcels(

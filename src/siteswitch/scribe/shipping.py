@@ -5,6 +5,7 @@ from collections import deque
 from collections.abc import Sequence
 from contextlib import suppress
 
+from siteswitch.journal.parcels import open_channels
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol import paces, quorum
 from siteswitch.protocol.budget import LATE_S, Budget, Shipment
@@ -27,7 +28,7 @@ _CONNECT_S = 2.0
 async def keep_channels_open(site: Site) -> None:
     """Or the first puts after a switch would wait two more round trips for new connections."""
     if site.config.carry_bytes:
-        await repeat("connecting for parcels", lambda: site.journal.ask(Keep(0, []), _CONNECT_S), _CONNECT_S)
+        await repeat("connecting for parcels", lambda: open_channels(site.journal), _CONNECT_S)
 
 
 class _Route:
