@@ -16,6 +16,7 @@ from siteswitch.protocol.messages.recovery import Report, Share, Tally, Vouch
 from siteswitch.protocol.transactions import table_of
 from siteswitch.protocol.trust import Copying, Empty, Trust
 from siteswitch.protocol.versions import Version
+from siteswitch.recovery.report.carried import HeadStart
 from siteswitch.recovery.report.examine import examine
 from siteswitch.recovery.report.window import PAGE, Window, passes, read_window
 from siteswitch.replication.losses import declare_moot
@@ -60,7 +61,9 @@ async def report_share(site: Site, share: Share, task: Report, tally: Tally) -> 
     since = min([failover.since, *trusted.values()])
     parts = share.split(passes(since, failover.opened, share))
     for left, part in zip(range(len(parts), 0, -1), parts, strict=True):
-        window = await insist(partial(read_window, site, part, failover, since))
+        bodies = HeadStart(site, cell)
+        window = await bodies.during(insist(partial(read_window, site, part, failover, since, bodies.add)))
+        window.whole = bodies.whole
         tally.total = tally.done + left * len(window.written.keys() | window.lost.keys())
         tally.passed_over |= bool(window.waiting)
         await each(window.pages(), partial(check, window), _PAGES_AT_ONCE)

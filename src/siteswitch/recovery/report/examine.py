@@ -12,11 +12,11 @@ from siteswitch.protocol.keys import Head, Key
 from siteswitch.protocol.lost_writes import Dossier, is_moot, is_outdated, newest_by_epoch
 from siteswitch.protocol.versions import Version
 from siteswitch.recovery.report.actions import with_actions
+from siteswitch.recovery.report.carried import restore_flawed
 from siteswitch.recovery.report.window import Window
-from siteswitch.replication.bodies import intents_of, missing_bodies, uncollected
+from siteswitch.replication.bodies import intents_of, missing_bodies
 from siteswitch.replication.losses import finding_of, transaction_note
 from siteswitch.replication.parcels import restore
-from siteswitch.replication.tombstones import undeleted
 from siteswitch.runtime.limiter import Priority
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
@@ -133,13 +133,11 @@ async def examine(site: Site, operation: str, window: Window, keys: list[Key]) -
         wanted += [put for put in carried if put is not newest.get(put.key)]
         for put in carried:
             rowless.pop(put.version, None)
-        bodies = cell.bodies[store]
+        bodies, wanted = cell.bodies[store], [intent for intent in wanted if intent.version not in window.whole]
         flawed, read = await together([_flaws_of_lost(bodies, rowless.values()), flaws(bodies, wanted)])
         flawed |= read
-        if lacking := [put for put in carried if put.version in flawed]:
-            needed = await uncollected(site, await undeleted(stores, lacking))
-            for version in await restore(site, cell, store, needed, {v for v in flawed if flawed[v] != "absent"}):
-                del flawed[version]
+        for version in await restore_flawed(site, cell, store, carried, flawed):
+            del flawed[version]
         # A report may end long after writes have opened, and a delete since then has removed the bytes by rights.
         now = await stores.heads(intent.key for intent in intents if intent.version in flawed)
         for intent in intents:

@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from itertools import chain, islice
 
@@ -32,6 +32,8 @@ class Window:
     tombstones a restore may have taken since the promotion."""
     carried: dict[Key, Intent] = field(default_factory=dict)
     """The newest for each key whose body the journal may have."""
+    whole: set[Version] = field(default_factory=set)
+    """Those whose bodies this report has seen to already."""
     lost: dict[Key, list[Loss]] = field(default_factory=dict)
     moot: dict[Version, Loss] = field(default_factory=dict)
     """What this report has found not to matter."""
@@ -75,7 +77,13 @@ def passes(since: Version, opened: Version, share: Share) -> int:
     )
 
 
-async def read_window(site: Site, share: Share, failover: PendingFailover, since: Version) -> Window:
+async def read_window(
+    site: Site,
+    share: Share,
+    failover: PendingFailover,
+    since: Version,
+    on_write: Callable[[Intent], None] = lambda _: None,
+) -> Window:
     """It reads on until the cell has been promoted, so most of it is read while that is still under way."""
     journal, window, now = site.journal, Window(), failover
     # What every keeper has collected since was verified here.
@@ -87,6 +95,7 @@ async def read_window(site: Site, share: Share, failover: PendingFailover, since
             for intent in intents:
                 if intent.version < failover.opened and share.has(intent.key):
                     window.add_write(intent)
+                    on_write(intent)
             await asyncio.sleep(0)  # The promotion may be running in this process, and writes wait for that.
         for loss in batch.losses:
             # One of this site's own later writes was lost by a restore, and is listed as damage.
@@ -99,7 +108,7 @@ async def read_window(site: Site, share: Share, failover: PendingFailover, since
         if batch.read >= known and now.promoted and share.cell not in now.waiting:
             break
     if now.since < since:
-        return await read_window(site, share, now, now.since)
+        return await read_window(site, share, now, now.since, on_write)
     # An earlier failover's report may never have been finished, or may be only at the site that is now lost.
     # And the journal has none of the rows that this site's own promotion has just voided.
     rows = site.stores.rows[share.cell]
