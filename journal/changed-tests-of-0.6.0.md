@@ -1,8 +1,8 @@
 # The tests that changed for 0.6.0
 
-A fault test may not be eased to make it pass, and a wrong one must be replaced by one as strict. This release changed many, so three models that wrote none of those changes read them.
-They read each altered or removed line of tests/, contracts/, model/, the judge, the drills, the simulator and the large run: from `35bcc30` to `116ed2e`, from `796ab58` to `40b9ba5`, and from `a13935e` to `1c08e2ae`.
-They did not review wholly new tests, and the last two ran none of the lab's tests. The verdicts are model-labelled.
+A fault test may not be eased to make it pass, and a wrong one must be replaced by one as strict. This release changed many, so four models that wrote none of those changes read them.
+They read each altered or removed line of tests/, contracts/, model/, the judge, the drills, the simulator and the large run: from `35bcc30` to `116ed2e`, from `796ab58` to `40b9ba5`, from `a13935e` to `1c08e2ae`, and from there to `33476bb7`.
+They did not review wholly new tests, and the last three judged the lab's tests by reading alone. The verdicts are model-labelled.
 
 ## Still easier
 
@@ -10,18 +10,20 @@ They did not review wholly new tests, and the last two ran none of the lab's tes
 | --- | --- | --- |
 | A keeper whose machine reboots while only the witness is silent | Both sites' keepers used to suffice, as test_restarted_seizure showed. The operator's word is now needed, after a power cut everywhere too. A restart of the process alone needs none. | The product changed, since Spin refutes `BOTH_SITES_VOUCH`. The cost that was decided beforehand covered only a silent *site*. |
 | The simulator's `writes_once` | A conditional resend above its own first try, if that was given up. It does not check which came first. | The old rule contradicted test_resent_bodies. test_excuses now tests the excuse's bounds. |
-| The simulator's custody, `_was_let_go` | Dropping a write when the operator discarded a copy with the same key and data | A write and its lost replay now make one conflict. No test bounds this excuse. |
+| The simulator's custody, `_was_let_go` | Dropping a write whose line ended `removed`, if the operator discarded its later replay, or the conflict that it had chosen | A write and its lost replay now make one conflict. It once excused any copy with the same data. test_excuses now bounds it. |
+| The simulator's custody, `_repeats_an_applied_try` | Dropping a stranded resend, if the failover applied another try of its request and never lost that | It followed seed 373 of `--bursts --carry all`, where the request did take effect once. It does not check which try came first, and no test bounds it. |
 | The simulator's ambushes | They strike after `Confirm`, and no longer after `Settle`, which still carries refusals and unanswered writes. | Another moment would change the seeds' storms. |
 | `bench scale`, outside test_scale | A comparison that runs out of time leaves the planted losses as a missed target, not a failure. A dead reader's answers count as failed, unchecked. Nothing waits for the web processes of machines that return. | A paid run must go on. |
 | `bench scale`, in test_scale too | Edits stop while the returned site's web processes fill. With stalled stores, the old site starts only after the survey. | Neither was tried in its old form. |
 | The judge's client, in cells | A request that two members refuse to connect goes to another cell, and no longer fails. | Its answer is still judged. |
-| The simulator's `progress` | A rebooted keeper excuses giving up on a `maybe_lost` write beneath a void, as a replaced one does. So does a put that may have been early, and with carrying any put that the journal has been collected past. | The product cannot tell a reboot from an old disk. The last excuse is wider than the manual's limit, since it covers bare and conditional puts. |
+| The simulator's `progress` | Giving up on a `maybe_lost` put beneath a void that no site has, if it was early, or a keeper's disk that could have held its outcome was lost after it | Nothing can prove that it was never acknowledged. It is a known issue, with an expected failure. A mere reboot and a collected journal no longer excuse it, and test_excuses bounds it. |
 | The simulator's `true_report` | A write that was numbered before a database's restart was announced counts as in flight at that restart. | The old rule blamed a write that came 3 s after the line. |
 | The simulator's `no_wrong_data` | A page is served without a file whose lost creation has become a conflict. | The product already did that. The manual has gained a limit for it. |
-| The simulator's `whole_transactions` | A row may be absent if a restore took it, it was listed, and the operator discarded a later version. | Seed 39 failed. No test bounds this excuse. |
+| The simulator's `whole_transactions` | A row may be absent if a restore took it, and the operator discarded the very row for which its line ended. | Seed 39 failed. It once allowed any later version. test_excuses now bounds it. |
 | The simulator's check of conditions | It leaves out a presumed put that no client read or was told of. | Nobody can have relied on it. |
-| The judge's `writes_once` | A write may take effect again if it got no answer, and was read only before a stalled replica took over. | The manual allows that, and four cases of test_checker bound it. |
-| The judge's freshness and `true_findings` | A read of a write that got a 504 sets no floor if a stalled takeover comes at any later time. Such a takeover is now any kill of a database node while one at its site is paused. | It need not be the same shard's, and no test bounds the floor's excuse. |
+| The judge's `writes_once` | A write may take effect again if it got no answer, and was read only before a stalled replica took over. | The manual allows that, and ten cases of test_checker bound it. |
+| The judge's freshness and `true_findings` | A read of a write that got a 504 sets no floor, if the write was at that very shard while its replica was stalled, and the replica then took over. | The manual allows that. It once took any later takeover, of any shard. test_checker now bounds both rules. |
+| test_production | A production install may have `psutil`. | `run` needs it to find a job's processes. The seven other packages are still forbidden. |
 | `bench scale`, `lose_machines` | A switch may end `needs_attention`. | The manual states that limit. The heir must have lost a whole shard, the reason must say so, the cut must come first, and a later switch must succeed. |
 | `bench scale`, its surveys | The readers make them, so each read is given the widest span in which it can have lain. | One machine took minutes. |
 | The large run's workload | It ramps its edits up for 50 s, has larger machines, and spreads a hot key by its rate. | Earlier runs were saturated. It no longer tests a cold start at the full rate, and its figures do not compare with theirs. |
@@ -107,6 +109,16 @@ They did not review wholly new tests, and the last two ran none of the lab's tes
 | Spin's `DELETE_PASSES_AN_OPEN_PUT` | It replaces the mutant of a rule that is gone. |
 | test_short_pauses | The refusal may come from the switch's check, with the same cause. It now asserts the outcome too. |
 | test_unfit_sites | It waits until west's Cassandra shows the change, and asserts the same. |
+| test_gateway, from `a13935e` on | Its fixture moved to `gateways.serving`, which still demands a readable gateway, exit code 0 and no traceback. It gains two tests. Its gateways now always have a cache to empty. |
+| The gateway's conftest | It only reserves the server's port. |
+| test_network | The old cases are unchanged. They call within one place, so only the one new case meets compression. |
+| tests/pools and test_pools | Every test still runs once, with eight labs at a time, on 25 cores and not 26. Loaded labs lose Cassandra's optimising compiler too, which eases no limit. The disks in memory are listed above. |
+| The readers' surveys in `bench scale` | More reads run at once. The keys and the judging are the same. |
+| test_outcomes, `..._only_if_no_outcome_can_have_been_voided` | One expectation is reversed: a mere reboot no longer keeps the line open. The case now empties the disk, and demands `open` as before. test_rebooted_keepers demands `removed` after a reboot, and `open` where the disk really went back past an acknowledged put. |
+| The simulator's rows, and repair_model | They now remember every try of a request, and test_rows_agree holds them to PostgreSQL. That mended seed 53006, and no rule changed for it. |
+| The simulator's `back_up` | A move's report is taken before the findings are restored, as it was before the rows were. This followed seed 209 of `--bursts`. The same rule judges it. |
+| test_postgres, `test_nor_is_an_applications_transaction`; test_placing, test_losses, test_on_lab, test_django, test_removal | They keep their assertions, and gain more. |
+| test_conflicts, test_voided_requests, test_refills, test_safeguards | They follow a third return value, a moved helper and a moved method. |
 
 ## Do unchanged tests still reach their situations?
 
