@@ -356,3 +356,21 @@ async def ask_to_give_up(changes, emptied, rebooted, excused, scene):
 def test_only_a_put_that_may_have_been_acknowledged_may_need_giving_up(offences, changes, emptied, rebooted, excused):
     script = partial(ask_to_give_up, changes, emptied, rebooted, excused)
     assert offences(partial(play, script), carry_bytes=CARRYING.carry_bytes) == ""
+
+
+@pytest.mark.parametrize("case", ["applied", "another request", "no request", "not applied", "lost", "later"])
+def test_a_stranded_resend_may_be_dropped_only_for_an_earlier_try_that_was_applied_and_kept(offences, case):
+    def drop_the_last_put(world, _):
+        storage = world.storage
+        resend = max(version for version, write in storage.committed.items() if write.revision.key == PAGE)
+        put = replace(storage.committed[resend], request=None if case == "no request" else b"sent")
+        other = resend + 1 if case == "later" else resend - 1
+        twin = replace(put, request=b"other" if case == "another request" else put.request)
+        twin = replace(twin, revision=replace(put.revision, key=FILE, version=other))  # So that it replaces nothing.
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(storage, "committed", storage.committed | {resend: put, other: twin})
+            patch.setattr(storage, "applied", set() if case == "not applied" else {other})
+            patch.setattr(storage, "ever_lost", {other} if case == "lost" else set())
+            storage.on_release("east", resend)
+
+    assert ("dropped the stranded" in offences(write_a_row_and_a_page_twice, drop_the_last_put)) == (case != "applied")

@@ -7,8 +7,9 @@ from steps import FILE, PAGE, lines, write
 from siteswitch.protocol.keys import Condition
 from siteswitch.protocol.messages.scribes import Standing
 from siteswitch.protocol.operations import Failover, Reconcile, Rejoin
-from siteswitch_lab.simulation.layout import Layout
+from siteswitch_lab.simulation.layout import MIXED, Layout
 from siteswitch_lab.simulation.run import run_script
+from siteswitch_lab.simulation.sequences import Stage
 from siteswitch_lab.simulation.servers import at_once
 
 
@@ -170,3 +171,27 @@ async def fail_over_to_a_full_copy_before_a_moot_loss_is_released(world, clients
 def test_a_full_copy_does_not_revive_a_loss_that_did_not_matter():
     script = fail_over_to_a_full_copy_before_a_moot_loss_is_released
     assert run_script(script, Layout(journal_records=150)).offences == []
+
+
+async def record_a_moot_loss_again(world, clients, faults, operator):
+    """The second failover finds the row missing from a restored database, before it has read that it is moot."""
+    await write(clients, PAGE)
+    await asyncio.sleep(3)
+    restore = Stage(world, clients, faults, operator).back_up("east")
+    with faults.lagging("rows", 30):
+        replaced = await write(clients, PAGE, padding=MIXED)
+        await write(clients, PAGE)
+        with faults.stopped("east"):
+            await restore()
+            assert (await operator.order(Failover("west"))).outcome == "done"
+            await write(clients, PAGE, "west", deleted=True)
+            await asyncio.sleep(10)
+    for old, new in ("west", "east"), ("east", "west"):
+        with faults.stopped(old):
+            assert (await operator.order(Failover(new))).outcome == "done"
+    assert replaced in world.storage.ever_lost
+    assert replaced not in world.storage.listed_by
+
+
+def test_a_third_failover_does_not_list_what_the_first_found_moot():
+    assert run_script(record_a_moot_loss_again, Layout(carry_bytes=MIXED)).offences == []

@@ -122,7 +122,10 @@ class _Bursts:
 
     async def _send(self, change: Change, after_seconds: float, *, resend: bool) -> None:
         await asyncio.sleep(after_seconds)
-        await self._clients.write(change, self._operator.writer, resend=resend)
+        attempt = await self._clients.write(change, self._operator.writer, resend=resend)
+        # A first try that its own resend has overtaken at the other site gets that one's version, as any resend would.
+        others = {one.site for one in self._clients.record.attempts if one.change == change} - {attempt.site}
+        attempt.resend |= self._world.storage.committed_at.get(attempt.version) in others
         await self._clients._browse(change.key, self._dice.choice(SITES))
 
     # The disasters.

@@ -32,8 +32,8 @@ class Custody:
 
     def _repeats_an_applied_try(self, resend: Write) -> bool:
         """It committed ahead of its own first try, which the failover then applied from the journal, and kept."""
-        kept = (self._storage.committed[version] for version in self._storage.applied - self._storage.ever_lost)
-        return bool(resend.request) and any(first.request == resend.request for first in kept)
+        kept = (v for v in self._storage.applied - self._storage.ever_lost if v < resend.revision.version)
+        return bool(resend.request) and any(self._storage.committed[v].request == resend.request for v in kept)
 
     def _has_ended(self, write: Revision) -> bool:
         if is_row(write.key) and not any(

@@ -9,7 +9,7 @@ from siteswitch.protocol.cases import Finding, newest_by_key, promotion_notes
 from siteswitch.protocol.findings import by_key
 from siteswitch.protocol.journal import STORES, Carriage, Intent, Loss, Store
 from siteswitch.protocol.keys import Head, Key
-from siteswitch.protocol.lost_writes import Dossier, is_moot, is_outdated, newest_by_epoch
+from siteswitch.protocol.lost_writes import REPLACED, Dossier, is_moot, is_outdated, newest_by_epoch
 from siteswitch.protocol.versions import Version
 from siteswitch.recovery.report.actions import with_actions
 from siteswitch.recovery.report.carried import restore_flawed
@@ -20,7 +20,7 @@ from siteswitch.replication.parcels import restore
 from siteswitch.runtime.limiter import Priority
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
-from siteswitch.stores.base import Bodies
+from siteswitch.stores.base import Bodies, Rows
 from siteswitch.stores.wholeness import Flaw, flaws, verified, with_broken_links
 
 _SAMPLE = 30
@@ -59,6 +59,12 @@ async def _standing(site: Site, window: Window, key: Key, head: Head | None) -> 
         history = await site.stores.shard(key).history(key, data=False)
         later += [r.version for r in history if r.version not in gone and not (r.deleted and r.conditional)]
     return newest_by_epoch(later)
+
+
+async def _known_replaced(rows: Rows, window: Window, heads: Iterable[Head]) -> set[Version]:
+    """A promotion may record a loss again after it was found moot, and the window may have only that later record."""
+    beneath = [v for head in heads for loss in window.lost[head.key] if (v := loss.intent.version) < head.version]
+    return {end.version for end in await rows.ends(beneath) if end.note == REPLACED} if beneath else set()
 
 
 async def _vanished_among(site: Site, operation: str, keys: set[Key]) -> list[Finding]:
@@ -108,6 +114,7 @@ async def examine(site: Site, operation: str, window: Window, keys: list[Key]) -
     lost: dict[Key, list[Loss]] = {}
     state = site.journal.state
     voids = [*state.voids, *await stores.shard(keys[0]).voids()] if heads else []
+    replaced = await _known_replaced(stores.shard(keys[0]), window, heads.values()) if heads else set()
     for key in filter(window.lost.__contains__, keys):
         standing = await _standing(site, window, key, heads.get(key))
         others = Dossier(finding for finding in known.get(key, ()) if finding.operation != operation)
@@ -115,7 +122,7 @@ async def examine(site: Site, operation: str, window: Window, keys: list[Key]) -
             if others.of_write(version := loss.intent.version):
                 if key in newest and newest[key].version == version:
                     del newest[key]
-            elif is_outdated(version, standing, state, voids):
+            elif version in replaced or is_outdated(version, standing, state, voids):
                 window.moot[version] = loss
             else:
                 lost.setdefault(key, []).append(loss)
