@@ -95,6 +95,6 @@ In one run since, those two trailed by 18 and 26 keys after 30 s, and all was se
 A second run, at the full rate and a load of 97, still took 8.1 s. Its rows trailed by 0.9 s, but its content by 13 s, or 15,000 bodies, and the report took 6.3 s. So the content's lane is the next bottleneck.
 
 **The standby's stores down for 30 s** misses its 15 s by far: 30 s at only 1,000 writes a second, in one run at a load of about 60, with none lost. The rows took 5.4 s, and the bodies 23.9 s.
-By py-spy, the auditor and the controller each ran for only about 16 s of the 55 around it, and spent under 5% of that on parcels. So they wait for the stores, which have just started. Cassandra took up to 6.4 cores, but we did not time it apart from Garage.
+By py-spy, the auditor and the controller each ran for only about 16 s of the 55 around it, and spent under 5% of that on parcels. So they wait for the stores, which have just started. Cassandra took up to 6.4 cores, but we did not time it apart from Garage. [Both cases have since been traced](carried-failover.md).
 
 The stores' own replication stays on, though [the journal could take its place](journal-or-replication.md).

@@ -32,4 +32,13 @@ The record keeps no reasons. We infer the causes from these times and counts, wh
 | Let a body wait longer | The window would still have fallen, and the scribe gives an intent up after 3 s. |
 | Warm the standby's Cassandra with writes | Any slow node among forty makes stragglers, with no switch. |
 
-Neither fix has run on forty cells.
+[busy_machine.py](../overload/busy_machine.py) brings the second cause about on a lab. It sends 720 puts, 60 a second, through a web process that runs for only a share of the time. Each figure is one run, at a load average of about 44.
+
+| Its share | Refused, before; after | Median wait, s, before; after |
+| --- | --- | --- |
+| 12% | 138; 5 | 1.2; 2.8 |
+| 8% | 258; 51 | 3.6; 4.9 |
+
+So such a process now makes its clients wait, where it refused them. `drill overload` still passes.
+
+The first fix has run only before models of a store, and [uploads.py](../overload/uploads.py) was not run again. Neither fix has run on forty cells.
