@@ -19,6 +19,7 @@ from siteswitch.protocol.messages.scribes import Confirm, Intend, Settle
 from siteswitch.protocol.operations import Failover, Reconcile, Rejoin, Switch
 from siteswitch.replication import parcels
 from siteswitch.scribe import office, term
+from siteswitch_lab.simulation.application import transact
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import ALL, MIXED, Layout
 from siteswitch_lab.simulation.run import run_script
@@ -426,6 +427,29 @@ async def wipe_the_writers_database(scene):
 
 def test_an_early_put_outlives_its_guard_and_its_database():
     assert offences(wipe_the_writers_database) == []
+
+
+async def restart_under_an_early_put_and_transactions(scene):
+    world, sent = scene.world, []
+
+    async def keep_transacting():
+        while True:
+            sent.append(asyncio.create_task(transact(world, "east-web-0", [f"serial-{len(sent)}"])))
+            await asyncio.sleep(0.05)
+
+    scene.ending.callback(asyncio.create_task(keep_transacting()).cancel)
+    held = scene.hold_next_put(5)
+    scene.put()
+    await asyncio.sleep(0.5)
+    with scene.faults.stopped("east"):
+        await asyncio.sleep(1)
+    await asyncio.sleep(10)
+    assert await scene.shown(site="east") == held[0]
+    assert (await scene.put(PAGE)).outcome == "acknowledged"
+
+
+def test_new_transactions_do_not_keep_an_early_put_from_being_settled():
+    assert offences(restart_under_an_early_put_and_transactions) == []
 
 
 async def fail_over_to_a_site_that_was_given_up(scene):
