@@ -22,6 +22,7 @@ A rebooted keeper cannot tell its disk from an old copy, so its word counted for
 - A keeper records apart whether its disk is *known* to have been empty, old or damaged. Mending a damaged file had dropped its voided entries with no such record.
 - For an outcome, every place must give the rejoin its voided entries, and none may be known to have lost a disk since the put. Nobody refills those entries, so two losses in turn could take both copies.
   The keepers forget them before the repair, so the rejoin notes in each shard that all had answered.
+  At first only that site read its note. Seed 142 failed back before the repair, so a repair that lacks a note now asks the other site, and for the commits that it had found.
 - For a parcel, every place must answer, and one may have been emptied, as in seed 22600. Parcels are refilled, and a keeper is in doubt only until then. Keepers that had all rebooted could not finish that refill either.
 - A finding says that its put was not early. Once the journal had been collected, any put was taken for one.
 - A conflict no longer waits for a lost creation that the key's later write lists.
@@ -35,6 +36,6 @@ We first guessed that the lost edits of seed 155 waited for the later `maybe_los
 | A put that no site has | Why it stays open |
 | --- | --- |
 | It was early, and the failover was incomplete. | It may have been acknowledged with no outcome, by a database that has since been restored. |
-| A place that may have held its outcome or its parcel was silent or emptied, and another has rebooted. | Both copies may be gone. A witness that returns only after the rejoin comes too late. |
+| A place that may have held its outcome or its parcel was silent or emptied, and another has rebooted. | Both copies may be gone. A witness that returns only after the rejoin comes too late. So does the old site for a parcel, which only the failover asks about. |
 
 **Tests.** tests/simulation/test_rebooted_keepers.py has each case, one in which the old site does go back unnoticed, and expected failures for the last table.

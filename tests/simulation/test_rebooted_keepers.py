@@ -7,7 +7,7 @@ from functools import partial
 from unittest import mock
 
 import pytest
-from steps import FILE, PAGE, holds, until, write
+from steps import FILE, PAGE, holds, refuse, until, write
 from test_carried import BARE, CARRYING, offences, play
 from test_old_disks import put_back
 
@@ -52,6 +52,24 @@ async def rejoin_after_a_power_cut(scene):
 @pytest.mark.parametrize("shape", [{}, {"witness": False}, {"keepers": 3, "shards": 2}])
 def test_a_rejoin_closes_a_put_that_never_committed_though_keepers_have_rebooted(shape):
     assert offences(rejoin_after_a_power_cut, Layout(**shape)) == []
+
+
+async def fail_back_before_the_repair(scene):
+    async with power_cut_under_a_put(scene, "east"):
+        await scene.operator.order(Failover("west", confirm_down=("east",)))
+    with mock.patch.object(Means, "stranded", refuse):
+        await scene.operator.order(Rejoin("east"), 1)
+        await until(lambda: not scene.world.state().voids)
+        with scene.faults.stopped("west"):
+            await scene.operator.order(Failover("east", confirm_down=("west",)))
+    assert states(scene, "east") == {FILE: "open"}
+    await asyncio.sleep(10)
+    assert (await scene.operator.order(Rejoin("west"))).outcome == "done"
+    assert states(scene, "east") == {FILE: "removed"}
+
+
+def test_it_is_closed_though_the_site_that_heard_every_place_was_lost_before_its_repair():
+    assert offences(fail_back_before_the_repair, Layout(witness=False)) == []
 
 
 async def rejoin_after_a_long_outage(changes, scene):

@@ -88,10 +88,9 @@ async def _gather(means: Means, keys: list[Key], losses: dict[Key, dict[Version,
             if loss.intent.request:
                 losses[loss.intent.key][loss.intent.version] = loss
     doubted = [line for line in unended if line.finding == "maybe_lost"] if means.peer else []
-    absent = {f.version for f in doubted if f.version not in stranded.get(f.key, ())}
+    absent = [line for line in doubted if line.version not in stranded.get(line.key, ())]
     state = means.site.journal.state
-    told_of, not_early = await recalled(rows) if voids and absent else (), {f.version for f in doubted if f.not_early}
-    untold = await unacknowledged(means.site, state, voids, absent, recalled_voids=told_of, not_early=not_early)
+    untold = await _unacknowledged_among(means, absent, voids)
     unrecorded = {line.operation for line in unended if line.is_loss and line.version not in losses[line.key]}
     voided = await _voided_among(means, unrecorded, voids) if voids and means.peer else set()
     known, with_peer = dossiers(lines), means.peer is not None
@@ -100,6 +99,20 @@ async def _gather(means: Means, keys: list[Key], losses: dict[Key, dict[Version,
         key: evidence(heads.get(key), known[key], losses[key], stranded.get(key, {}), with_peer, means.give_up)
         for key in keys
     }
+
+
+async def _unacknowledged_among(
+    means: Means, absent: list[Finding], voids: list[tuple[Version, Version]]
+) -> set[Version]:
+    """The other site may have run a void's rejoin, and been lost before its repair. It then has what that found."""
+    site, puts, told_of = means.site, {line.version for line in absent}, set[Version]()
+    if absent and voids and means.peer:
+        told_of = await recalled(site.stores.shard(absent[0].key))
+        if any(min(puts) < below and below not in told_of for _, below in voids):
+            told_of |= await recalled(theirs := means.peer.shard(absent[0].key))
+            puts -= {loss.intent.version for loss in await theirs.lost(sorted(puts)) if loss.certain}
+    not_early = {line.version for line in absent if line.not_early}
+    return await unacknowledged(site, site.journal.state, voids, puts, recalled_voids=told_of, not_early=not_early)
 
 
 async def _voided_among(means: Means, operations: set[str], voids: list[tuple[Version, Version]]) -> set[str]:
