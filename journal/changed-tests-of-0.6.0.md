@@ -1,7 +1,7 @@
 # The tests that changed for 0.6.0
 
 A fault test may not be eased to make it pass, and a wrong one must be replaced by one as strict. This release changed many, so four models that wrote none of those changes read them.
-They read each altered or removed line of tests/, contracts/, model/, the judge, the drills, the simulator and the large run: from `35bcc30` to `116ed2e`, from `796ab58` to `40b9ba5`, from `a13935e` to `1c08e2ae`, and from there to `33476bb7`.
+They read each altered or removed line of tests/, contracts/, model/, the judge, the drills, the simulator and the large run: from `35bcc30` to `116ed2e`, from `796ab58` to `40b9ba5`, from `a13935e` to `1c08e2ae`, and from there to `45456012`.
 They did not review wholly new tests, and the last three judged the lab's tests by reading alone. The verdicts are model-labelled.
 
 ## Still easier
@@ -11,7 +11,8 @@ They did not review wholly new tests, and the last three judged the lab's tests 
 | A keeper whose machine reboots while only the witness is silent | Both sites' keepers used to suffice, as test_restarted_seizure showed. The operator's word is now needed, after a power cut everywhere too. A restart of the process alone needs none. | The product changed, since Spin refutes `BOTH_SITES_VOUCH`. The cost that was decided beforehand covered only a silent *site*. |
 | The simulator's `writes_once` | A conditional resend above its own first try, if that was given up. It does not check which came first. | The old rule contradicted test_resent_bodies. test_excuses now tests the excuse's bounds. |
 | The simulator's custody, `_was_let_go` | Dropping a write whose line ended `removed`, if the operator discarded its later replay, or the conflict that it had chosen | A write and its lost replay now make one conflict. It once excused any copy with the same data. test_excuses now bounds it. |
-| The simulator's custody, `_repeats_an_applied_try` | Dropping a stranded resend, if the failover applied another try of its request and never lost that | It followed seed 373 of `--bursts --carry all`, where the request did take effect once. It does not check which try came first, and no test bounds it. |
+| The simulator's custody, `_repeats_an_applied_try` | Dropping a stranded resend, if the failover applied another try of its request and never lost that | It followed seed 373 of `--bursts --carry all`, where the request did take effect once. The applied try must be the earlier, and six cases of test_excuses bound it. |
+| The simulator's bursts | A first try counts as a resend, if its version was committed at another site that the same change was sent to. | Its own resend can overtake it, as in an earlier fuzzer's seed 72085. It holds only under `--bursts`, which is new. No test bounds it. |
 | The simulator's ambushes | They strike after `Confirm`, and no longer after `Settle`, which still carries refusals and unanswered writes. | Another moment would change the seeds' storms. |
 | `bench scale`, outside test_scale | A comparison that runs out of time leaves the planted losses as a missed target, not a failure. A dead reader's answers count as failed, unchecked. Nothing waits for the web processes of machines that return. | A paid run must go on. |
 | `bench scale`, in test_scale too | Edits stop while the returned site's web processes fill. With stalled stores, the old site starts only after the survey. | Neither was tried in its old form. |
@@ -118,6 +119,7 @@ They did not review wholly new tests, and the last three judged the lab's tests 
 | The simulator's rows, and repair_model | They now remember every try of a request, and test_rows_agree holds them to PostgreSQL. That mended seed 53006, and no rule changed for it. |
 | The simulator's `back_up` | A move's report is taken before the findings are restored, as it was before the rows were. This followed seed 209 of `--bursts`. The same rule judges it. |
 | test_postgres, `test_nor_is_an_applications_transaction`; test_placing, test_losses, test_on_lab, test_django, test_removal | They keep their assertions, and gain more. |
+| test_haproxy_hold, test_pause_hooks, test_true_progress, test_config, test_client, test_console | They only gain cases. The fourth model wrote those, so another one reviewed them. |
 | test_conflicts, test_voided_requests, test_refills, test_safeguards | They follow a third return value, a moved helper and a moved method. |
 
 ## Do unchanged tests still reach their situations?
