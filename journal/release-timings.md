@@ -1,10 +1,10 @@
 # Timings of 0.6.0
 
-This release changed the write path and the repair, and most of its figures came from a busy machine. This page has every run that timed it on a quiet one.
+This release changed the write path and the repair, and most of its figures came from a busy machine. This page has every run of its last four timings, on machines that ran nothing else.
 [Performance](../docs/performance.md) describes the loads.
 
-Each timing had a fresh virtual machine with 32 AMD EPYC threads, which ran nothing else. Its two sides ran in turn, three times each, with a new lab for each benchmark and no run to warm up.
-The host was shared, so the tables say how long the machine waited for it. Each cell lists the runs in order.
+Each timing had a fresh virtual machine with 32 AMD EPYC threads. Its two sides ran in turn, three times each, with a new lab for each benchmark and no run to warm up.
+The host was shared, so the tables say how long the machine waited for it. Each cell lists the runs in order. Beside a target, misses are in bold.
 
 ## The main job against 0.5.0
 
@@ -32,7 +32,119 @@ siteswitch bench emergency
 | CPU-seconds used | 4290, 4186, 4141 | 4288, 4149, 4128 |
 | CPU-seconds waited for the host | 102, 12, 10 | 13, 5, 3 |
 
-A bare write's median is 81 ms slower, which is [its second round trip](second-round-trip.md). No other median differs by more than the old commit's range.
+A bare write's median is 81 ms slower, which is [its second round trip](second-round-trip.md). Its p99 is 43 ms slower. The pause, the failover and the repair differ by less than the old commit's range.
+
+## The main job against `7da473c`
+
+These runs of `f854868` are the manual's table. Every benchmark that ran passed the checker.
+
+**The old commit's pause was not measured.** We gave it `--no-patroni`, an option that it lacks, and all three runs stopped at once. We did not repeat them.
+
+| `siteswitch bench emergency` | `7da473c` | `f854868` |
+| --- | --- | --- |
+| Until writes open, s | 1.03, 1.06, 0.98 | 0.86, 0.89, 1.00 |
+| Until the complete report, s | 4.35, 4.17, 3.93 | 2.69, 2.66, 2.82 |
+| Its lines | 57357, 57332, 57417 | 57471, 57322, 57319 |
+| Reading it, s | 1.02, 1.00, 0.95 | 1.33, 1.32, 1.38 |
+| The old site's stores start, s | 9.0, 7.8, 7.8 | 10.6, 10.9, 9.7 |
+| Rejoin and repair, s | 49.8, 44.1, 44.7 | 11.8, 13.0, 12.4 |
+| CPU-seconds waited for the host, over all of a run's benchmarks | 17, 8, 3 | 43, 33, 25 |
+
+The repair is 3.6 times as fast, and the report comes 1.5 s sooner. Reading the report takes 0.3 s longer, and the stores take 2.8 s longer to start.
+
+Each run of `f854868` also had two benchmarks that carry puts, as the product does by default.
+
+| `f854868` | Target | Runs |
+| --- | --- | --- |
+| `siteswitch bench pause --switches 5 --no-patroni` | | |
+| A write of any kind: p50, ms | 110 for pages | **189**, **173**, **147** |
+| Its p99, ms | 200 | **304**, **272**, **254** |
+| Its p99 during a switch, ms | | 1263, 797, 561 |
+| The first switch's pause, s | | 0.375, 0.434, 0.365 |
+| The median pause, s | | 0.321, 0.299, 0.254 |
+| The worst pause of five, s | 0.3 | **0.394**, **0.434**, **0.365** |
+| Switches aborted, or writes failed in one | 0 | 0, 0, 0 |
+| `siteswitch bench carried`, in which every put was carried | | |
+| Lines `lost` or `dangling` | 0 | 0, 0, 0 |
+| Lines `stale`; `resurrected`; `maybe_lost` | | 60, 65, 61; 17, 19, 22; 1, 12, 9 |
+| Until writes open, s | 1 | **1.07**, **1.05**, **1.03** |
+| Until every carried key is served, s | 3 | 1.34, 1.35, 1.31 |
+| Rejoin and repair, s | | 4.1, 4.0, 4.0 |
+
+**The worst pause may have regressed.** It is 0.09 s longer here than at `9e70478` with nothing carried, and 0.05 s longer than at 0.5.0. A write's median is also 41 ms above that of 0.5.0.
+But those ran on another machine, which mostly waited less for its host. So these runs cannot say whether the cause is carrying, later commits or the host.
+
+## Carried puts, and the rough and heavy loads
+
+Both sides were `42d422c`, and each ran two benchmarks. All twelve passed the checker. **The host was busy,** and only the first side's third run was left in peace.
+
+| The first side | Target | Runs |
+| --- | --- | --- |
+| CPU-seconds waited for the host | | 1398, 178, 1 |
+| `siteswitch bench carried --trouble stall`, in which every put was carried | | |
+| Lines `lost` or `dangling` | 0 | 0, 0, 0 |
+| Lines `stale`; `resurrected`; `maybe_lost` | | 219, 55, 67; 43, 21, 20; 76, 15, 6 |
+| Until writes open, s | 1 | **2.03**, **1.29**, **1.10** |
+| Until every carried key is served, s | 3 | **6.76**, 1.79, 1.51 |
+| Rejoin and repair, s | | 8.1, 4.4, 3.8 |
+| `siteswitch bench steady --seconds 10` | | |
+| A page put: p50, ms | 110 | **808**, **148**, **133** |
+| Its p99, ms | 150 | **2698**, **220**, **195** |
+| A file's put: p50; p99, ms | | 855, 174, 158; 2847, 258, 236 |
+| A delete: p50; p99, ms | | 848, 232, 218; 2732, 295, 278 |
+| Writes that failed | 0 | **5513**, 0, 0 |
+| CPU of all nodes, ms a write | | 8.6, 10.3, 11.0 |
+| Puts to one page at 200 a second: p50; p99, ms | | 104, 98, 97; 129, 106, 104 |
+
+A put takes 97 ms at a tenth of the rate, of which 80 are the round trip. So we infer that the miss at the full rate is queueing: 11 ms a write is 22 of the machine's 32 threads, before the clients and the link.
+The starved run had no such room, and failed about a quarter of its writes.
+
+| The second side | Target | Runs |
+| --- | --- | --- |
+| CPU-seconds waited for the host | | 1810, 235, 283 |
+| `siteswitch bench emergency --load rough --repair --carry-bytes 262144` | | |
+| Until the first write is acknowledged, s | 1.5, for every kind | **1.81**, 1.31, **2.13** |
+| Until the complete report, s | | 11.38, 2.86, 12.93 |
+| The same, and reading it, s | 3 | **11.7**, **3.2**, **13.3** |
+| Lines `stale`; `resurrected`; `maybe_lost`; `dangling` | | 144, 66, 214; 58, 22, 137; 573, 246, 1282; 0, 0, 11 |
+| Lines restored at once; until 99% of them were, s | | 144, 66, 214; 11.8, 3.2, 13.4 |
+| Keys unavailable before the rejoin | | 0, 0, 18 |
+| From the old site's start until all is repaired, s | 35 | **69.1**, 30.2, **38.4** |
+| `siteswitch bench pause --load heavy --switches 5 --no-patroni`, at 400 writes a second | | |
+| The median pause, s | | 0.314, 0.317, 0.404 |
+| The worst pause of five, s | 0.5 | 0.341, 0.333, **0.520** |
+| The worst gap with no switch, s | | 0.456, 0.412, 0.409 |
+| Switches aborted, or writes failed in one | 0 | 0, 0, 0 |
+| A write: p50; p99, ms | | 113, 108, 117; 222, 213, 247 |
+
+The host's total does not explain the rough load's reports: the second and third runs waited about as long, and their reports differ fourfold. We do not know when in each run the waits fell.
+[Reading the listed files](carried-failover.md#the-rough-load-the-report-waits-for-the-listed-files) is the likely cost. The heavy load's pause says little, since its gaps are about as long with no switch.
+
+## Taking carried bodies during the promotion
+
+`94d6a59` is `9b502b8` with [two changes](carried-failover.md), which were not timed apart. They joined the main line as `1709dbb` and `ad12acc`.
+Each run was `python journal/carried-failover/short.py stall`, and then `outage`. **The checker does not judge these runs.** No report had a `lost` or `dangling` line.
+
+| | Target | `9b502b8` | `94d6a59` |
+| --- | --- | --- | --- |
+| After a stall: the whole failover, s | 3 | 1.67, 1.49, 1.49 | 1.34, 1.33, 2.94 |
+| Its promotion, s | | 0.74, 0.62, 0.63 | 0.57, 0.57, 0.98 |
+| Its report, s | | 0.47, 0.45, 0.44 | 0.34, 0.31, 1.41 |
+| After an outage of the standby's stores: the whole failover, s | 15 | **18.6**, **19.5**, **20.9** | 13.8, 13.8, **22.0** |
+| Its promotion, s | | 5.1, 5.5, 5.8 | 6.5, 6.3, 10.9 |
+| Its report, s | | 13.1, 13.6, 14.6 | 6.9, 6.9, 10.5 |
+| CPU-seconds waited for the host | | 10, 3, 7 | 3, 2, 648 |
+
+## What these timings did not measure
+
+- `bench carried --trouble cut`, and `--trouble outage` under the checker.
+- The early repair of pages whose rows had arrived, with nothing carried (`bench emergency --repair`).
+- The rough load's pause, and the pause of `7da473c`.
+- Under the rough load, a failover ordered 4 s after the loss, and when writes of every kind open. The benchmark orders it at once, and times the first write of any kind.
+- Carried puts in turn with bare ones, or with 0.5.0, on one machine.
+- The journal in place of the stores' replication, `bench death` and the gateways.
+
+No run here was profiled.
 
 ## A timing that gave nothing
 
