@@ -274,3 +274,26 @@ In seed 400814 a keeper had lost its disk, so only `--give-up-on` could close it
 One `lost` line stayed open too, on a page that had a later `maybe_lost` write and listed a `maybe_lost` file. With the order given, the seed breaks no rule.
 
 Of the tests' own 200 seeds, seed 197 failed at `6e8b32d`, with [a write that was listed twice](bugs/late-loss-from-the-old-writer.md). That is open. All 200 passed at `28baf00`, but only because later changes had shifted that seed.
+
+## The sixth run
+
+Seeds 60000 to 60999 ran with and without `--lose-data`, and 6 of those 2,000 failed. Each hundred had its own `--carry`. The run moved to later commits as fixes and narrower rules came.
+
+| At | Ordinary seeds | With `--lose-data` |
+| --- | --- | --- |
+| `9e704783` | 60000 to 60699 | 60000 to 60599 |
+| `f8548683` | 60700 to 60799 | 60600 to 60699 |
+| `7209cfdc` | 60800 to 60999 | 60700 to 60899 |
+| `45456012` | | 60900 to 60999 |
+
+| Seed | `--carry` | What it showed |
+| --- | --- | --- |
+| 60100 | `all` | [Lines that needed giving up after reboots](bugs/rebooted-keepers-need-a-give-up.md). A script of its kind now passes. The seed itself was not run again. |
+| 60717 | `some` | `progress`. The writer was lost a second after the other site's keeper had rebooted, so nobody could deny some parcels. That is a known issue, and the rule does not excuse it. Its trace also showed [a shard that stayed closed](bugs/transactions-keep-a-restarted-shard-closed.md), which is fixed. |
+| 60859 | `some` | `progress`. Keepers at both sites lost their disks after an incomplete failover, so an adopted row that no site had stayed `maybe_lost`. Unlike a put's line, it held up its row's four older lost changes. **Open.** |
+| 60931 | `all` | `carried_puts_last`. The first writer was lost before the sites had agreed on a sealing key, and was given up. It then took over without a rejoin, and could open no parcel. The put was listed as lost, and the rejoin found it replaced. **Open.** |
+| 60820, 60937, with `--lose-data` | `some`, `all` | `fresh_reads` and `no_wrong_data`. A file read as not found after the operator had given up its lost write, whose body was damaged or wiped at both sites. Its earlier revision had been collected. The line says "removed", but there is no tombstone, which the rules demand. We take the rules to be at fault, and have not changed them. **Open.** |
+
+The open ones were read from their traces, and have no scripts. Only 1 of the first 1,300 runs failed, and 5 of the last 700. We did not run those five at the first commit.
+
+With the narrower rules, at `4b13963b`, these all passed: 0 to 199 with `--carry some`, 70000 to 70059, and 71000 to 71149 with `--lose-data --carry some`.
