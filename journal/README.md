@@ -48,6 +48,7 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [quicker-detection](quicker-detection.md) | A dead or slow scribe, relay or reader is passed over sooner. |
 | [slow-auditors](slow-auditors.md) | One function chooses an auditor, and passes over a slow one. |
 | [journal-or-replication](journal-or-replication.md) | The journal stays beside the stores' replication. |
+| [failing-nodes](failing-nodes.md), [absent-cache](absent-cache.md), [starved-shard](starved-shard.md) | What one dead, frozen or slow node costs |
 | [quicker-takeovers](quicker-takeovers.md) | Three older faults that they showed |
 
 ## The stores
@@ -100,6 +101,7 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [gateway](gateway.md) | A gateway speaks PostgreSQL's protocol for unchanged applications. |
 | [gateway-files](gateway-files.md) | S3 on the guard's files |
 | [changes-that-run-twice](changes-that-run-twice.md) | Schema changes that run at both sites |
+| [actors](actors.md) | Saying whose work was lost |
 | [rehearsals](rehearsals.md) | A switch without its fence |
 | [jobs](jobs.md) | A job at the writer alone |
 | [holding-requests](holding-requests.md) | Holding requests at the balancer |
@@ -136,6 +138,8 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [connections](connections.md) | What a process opens, among forty cells |
 | [shared-content](shared-content.md) | Forty cells share one Cassandra without swamping it. |
 | [fewer-calls](fewer-calls.md) | Fewer calls to the central roles, and fewer steps at rest |
+| [carried-failover](carried-failover.md) | From a failover until every carried key is served |
+| [release-timings](release-timings.md) | Every alternating run of 0.6.0 |
 | [forty-cells-emergency](forty-cells-emergency.md) | Where forty cells' emergency spends its time |
 | [busy-pages-at-the-standby](busy-pages-at-the-standby.md) | The standby renders a busy page whose content trails. |
 
@@ -159,6 +163,9 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [four-epochs](four-epochs.md) | The model with four epochs and a site that goes on alone |
 | [check-of-safe-outcomes](check-of-safe-outcomes.md) | An independent check of outcomes and elections |
 | [check-of-the-basis](check-of-the-basis.md) | An independent check of the repair |
+| [bursts](bursts.md) | Disasters that meet bursts of resends |
+| [check-as-a-user](check-as-a-user.md) | An independent check as a new user and an operator |
+| [long-checks](long-checks.md) | How far the drills and the earlier bugs' scripts got |
 | [changed-tests-of-0.6.0](changed-tests-of-0.6.0.md) | Which changed tests are as strict, and which are not |
 | [steady-ci](steady-ci.md) | Two pools of tests, on separate cores |
 | [check-of-carried-puts](check-of-carried-puts.md) | An independent check of carried puts |

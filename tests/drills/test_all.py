@@ -1,7 +1,7 @@
 import pytest
 
 from siteswitch_lab.drills.catalog import DRILLS
-from siteswitch_lab.simulation.layout import MIXED
+from siteswitch_lab.simulation.layout import ALL, MIXED
 from siteswitch_lab.simulation.run import LOSS_PATH, run_seeds
 
 
@@ -56,4 +56,15 @@ def test_a_rolling_restart_fails_no_write_where_scribes_have_spares(judged):
 @pytest.mark.parametrize("way", [{"repair": True}, {"carry_bytes": MIXED}], ids=["repair at once", "carried"])
 def test_the_simulated_seeds_of_the_loss_path_hold_the_other_ways_too(seed, way):
     [outcome] = run_seeds([seed], **way)
+    assert not outcome.offences, outcome.offences[0]
+
+
+@pytest.mark.long
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/simulator.md, the sixth run")
+@pytest.mark.parametrize(
+    ("seed", "carry_bytes", "lose_data"),
+    [(60820, MIXED, True), (60937, ALL, True), (60931, ALL, False), (60859, MIXED, False)],
+)
+def test_a_simulated_seed_that_still_fails(seed, carry_bytes, lose_data):
+    [outcome] = run_seeds([seed], carry_bytes=carry_bytes, lose_data=lose_data)
     assert not outcome.offences, outcome.offences[0]
