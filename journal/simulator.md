@@ -298,3 +298,5 @@ The open ones were read from their traces, and have no scripts. Only 1 of the fi
 At `45456012`, 60100 and 60717 pass, and the other four are expected failures of `make drills`.
 
 With the narrower rules, at `4b13963b`, these all passed: 0 to 199 with `--carry some`, 70000 to 70059, and 71000 to 71149 with `--lose-data --carry some`.
+
+Seeds 61000 to 61099 then passed both ways at `45456012`, with nothing carried.
