@@ -13,6 +13,7 @@ from pathlib import Path
 
 import pytest
 
+from siteswitch_lab.judge.operator import NO_REPAIR
 from siteswitch_lab.lab import Lab
 from siteswitch_lab.plan import CARRY_VARIABLE
 
@@ -62,7 +63,7 @@ def lab(make_lab):
     return make_lab()
 
 
-RELEASES = {"0.3.0": "ed9a5ba", "0.4.0": "994e3bc", "0.5.0": "35bcc30"}
+RELEASES = {"0.3.0": "ed9a5ba", "0.4.0": "994e3bc", "0.5.0": "35bcc30", "0.6.0": "bb02d296"}
 
 
 @pytest.fixture(scope="session")
@@ -95,14 +96,18 @@ LOSS_PATH = (
     *("test_both_sites", "test_over_http"),
 )
 """These need writes to trail or be lost, which carried puts would hide. The variable overrides this for every test."""
-os.environ.setdefault("SITESWITCH_NO_REPAIR", "1")  # A repair would hide losses too. Its own tests turn it on.
+_NO_REPAIR = os.environ.setdefault(NO_REPAIR, "1")
+"""A repair would hide losses too. A test that is marked `defaults` has both, wherever it is."""
 _CARRY_BYTES = os.environ.get(CARRY_VARIABLE, "")
 
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_runtest_setup(item):
     bare = {item.path.parent.name, item.path.stem}.intersection(LOSS_PATH)
-    os.environ[CARRY_VARIABLE] = _CARRY_BYTES or ("0" if bare else "")
+    if item.get_closest_marker("defaults"):
+        os.environ.update({CARRY_VARIABLE: "", NO_REPAIR: "0"})
+    else:
+        os.environ.update({CARRY_VARIABLE: _CARRY_BYTES or ("0" if bare else ""), NO_REPAIR: _NO_REPAIR})
 
 
 def pytest_collection_modifyitems(items):
