@@ -90,3 +90,13 @@ tests:
         eval_time: 12m
         exp_samples:
           - { labels: '{alertname="SiteswitchNotRehearsed"}', value: 1 }
+
+  - name: a site whose rejoin has broken off opens a ticket
+    interval: 1m
+    input_series:
+      - { series: 'siteswitch_site_state{site="east", state="fenced"}', values: 1x10 0x30 }
+      - { series: 'siteswitch_site_state{site="east", state="rejoining"}', values: 0x10 1x30 }
+    promql_expr_test:
+      - expr: count by (site) (ALERTS{alertname="SiteswitchSiteFenced", alertstate="firing"})
+        eval_time: 35m
+        exp_samples: [{ labels: '{site="east"}', value: 1 }]

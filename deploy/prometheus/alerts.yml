@@ -69,12 +69,12 @@ groups:
           action: Look at that site's auditors and that store.
 
       - alert: SiteswitchSiteFenced
-        expr: max by (site) (siteswitch_site_state{state="fenced"}) == 1
+        expr: max by (site) (siteswitch_site_state{state=~"fenced|rejoining"}) == 1
         for: 30m
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.site }} has not rejoined, so there is no standby."
-          action: Run `siteswitch rejoin` once the site is back.
+          action: Run `siteswitch rejoin` once the site is back, unless `siteswitch status` shows that one is running.
 
       - alert: SiteswitchJournalFilling
         expr: predict_linear(siteswitch_keeper_room_bytes[1h], 6 * 3600) < 0

@@ -129,3 +129,13 @@ def test_every_node_serves_metrics_and_only_controllers_the_api(module_lab):
         assert "process_cpu_seconds_total" in output(*curl, f"::{node.http}", "https://siteswitch/metrics")
         problem = json.loads(output(*curl, f"::{node.http}", "https://siteswitch/api/status"))
         assert problem["status"] == (401 if role == "controller" else 404)
+
+
+@pytest.mark.parametrize("word", ["False", "no", "0", "None", "", "True", "yes"])
+def test_a_clone_that_fails_has_erased_the_old_copy_only_if_told_to(word, tmp_path):
+    (old := tmp_path / "copy-first").mkdir()
+    for name, like in {"pg_isready": "true", "pg_basebackup": "false"}.items():
+        (tmp_path / name).symlink_to(program(like))
+    options = [f"--datadir={tmp_path}/current", "--connstring=leader", f"--bin_dir={tmp_path}"]
+    assert subprocess.run(["sh", DEPLOY / "patroni-clone.sh", *options, f"--delete_first={word}"]).returncode == 1
+    assert old.exists() == (word not in ("True", "yes"))

@@ -13,13 +13,15 @@ from siteswitch.protocol.cache_lists import Role, claim_name
 
 Digests = dict[str, str]
 """By the part's key in the file."""
+_APART = {"places", "gateway", "hooks", "tokens", "clients", "token", "tls"}
+"""Every other key is shared whole, so that a new one cannot be overlooked. Parts of the first two are shared, and only
+controllers use the next two. The rest are secrets and paths, which are read again without a restart."""
 
 
 def shared_settings(config: Config) -> Digests:
     """What every process of the deployment must agree on."""
-    parts: dict[str, Any] = {
-        key: getattr(config, key) for key in ("first_writer", "kinds", "slices", "retention", "adopt")
-    }
+    parts: dict[str, Any] = {key: getattr(config, key) for key in config.__struct_fields__ if key not in _APART}
+    parts["gateway.caches"] = sorted(config.gateway.caches)
     for name, place in config.places.items():
         parts[f"places.{name}"] = (
             {role: sorted(nodes) for role, nodes in place.nodes().items()},

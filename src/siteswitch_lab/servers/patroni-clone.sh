@@ -15,7 +15,13 @@ for option; do
     --patronictl=*) patronictl=${option#*=} ;;
     --peer=*) peer=${option#*=} ;;
     --wal_dir=*) logs=${option#*=} ;;
-    --delete_first=*) delete_first=yes ;;
+    --delete_first=*)
+        # Patroni passes YAML's `no` and `false` as False. Only a plain yes may cost the old copy.
+        case $(printf %s "${option#*=}" | tr '[:upper:]' '[:lower:]') in
+        yes | true | on | 1) delete_first=yes ;;
+        *) delete_first= ;;
+        esac
+        ;;
     esac
 done
 cd "$(dirname "$link")"
