@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import re
 import subprocess
 from functools import partial
 
@@ -60,6 +61,35 @@ async def test_a_dump_from_before_the_first_adoption_is_not_served(app):
         await app.sql(site, "DROP SCHEMA siteswitch_tables CASCADE")
         await app.until(adopted, 180)
         assert await app.agree("items") == ["(kept)", "(new)"]
+
+
+async def test_a_dump_that_lacks_the_harness_s_schemas_is_not_served(app):
+    async def adopted():
+        return app.adopt("--overwrite-standby")["outcome"] == "done"
+
+    await app.write("INSERT INTO items VALUES ('dumped')")
+    dump = run(app, app.writer, "pg_dump", "-Fc", "--table=items", "--section=pre-data", "--section=data")
+    await app.write("DELETE FROM items WHERE name = 'dumped'")
+    await app.agree("items")
+    async with app.guard() as opened:
+        await restore(app, app.writer, dump)
+        await app.sql(app.writer, "ALTER TABLE items ADD PRIMARY KEY (name)")
+        await app.until(partial(is_refused_for_the_dump, opened.expect_read))
+    await app.sql(app.writer, "DROP SCHEMA siteswitch_tables CASCADE")
+    await app.until(adopted, 180)
+    assert await app.agree("items") == ["(kept)", "(new)"]
+
+
+async def test_nothing_commits_from_the_first_statements_of_a_restore(app):
+    dump = run(app, app.writer, "pg_dump", "--clean", "--schema-only").decode()
+    before_any_constraint = dump[: dump.index("DROP CONSTRAINT")].splitlines()
+    async with app.guard() as opened, app.connect() as connection:
+        with pytest.raises(guard.Unavailable, match="restore"):
+            async with opened.transaction(connection):
+                await connection.execute("DELETE FROM items WHERE name = 'new'")
+                await app.sql(app.writer, first := next(line for line in before_any_constraint if "DROP" in line))
+    await app.sql(app.writer, ";".join(re.findall(rf"(?:CREATE|ALTER){first[4:-1]} [^;]*", dump)))
+    assert await app.agree("items") == ["(kept)", "(new)"]
 
 
 async def test_a_table_that_is_made_anew_takes_no_commit(app):

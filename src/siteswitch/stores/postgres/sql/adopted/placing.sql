@@ -401,6 +401,7 @@ BEGIN
     -- `pg_restore --clean` drops these first, and the heads then move without the tables.
     IF (SELECT count(*) < 2 FROM pg_trigger
         WHERE (tgrelid, tgname) IN ((to_regclass('siteswitch.heads'), 'siteswitch_tables'), (to_regclass('siteswitch_tables.pending'), 'finish')))
+        OR is_half_restored()
     THEN
         RAISE 'it lacks a trigger that places rows, as when a restore is under way or broke off. Finish the restore, or repeat it';
     END IF;
@@ -421,6 +422,10 @@ BEGIN
     END IF;
     IF EXISTS (SELECT FROM holes) THEN
         problem := 'a restored database has lost rows of committed transactions, which `rejoin` or `reconcile` puts back';
+        gaps := true;
+    END IF;
+    IF EXISTS (SELECT FROM remade) THEN
+        problem := (SELECT min(reason) FROM remade);
         gaps := true;
     END IF;
     undead := EXISTS (SELECT FROM unplaced WHERE state = 'deleted');

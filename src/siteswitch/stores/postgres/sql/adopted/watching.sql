@@ -96,6 +96,33 @@ CREATE FUNCTION distrust_rekeyed(at_the_writer text[]) RETURNS void LANGUAGE sql
         SELECT kind FROM changes WHERE rekeyed OR kind = ANY (at_the_writer))
 $$;
 
+-- The adopted tables that were dropped, and whose names other tables have taken. No trigger saw those tables' rows arrive,
+-- so they may be any that were ever deleted.
+CREATE VIEW remade AS
+SELECT c.oid, format('%1$s has been made anew, and is not copied. If a restore did that, run `DROP SCHEMA siteswitch_tables CASCADE` '
+                     'there, and then `siteswitch adopt`. A migration needs `siteswitch adopt --remove %1$s`', name) AS reason
+FROM (SELECT substr(kind, 7) AS name FROM adopted
+      WHERE enforced AND relation IS NOT NULL AND NOT EXISTS (SELECT FROM pg_class WHERE oid = relation OFFSET 0) OFFSET 0) gone,
+     LATERAL (SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+              WHERE relkind IN ('r', 'p') AND name = CASE WHEN nspname = 'public' THEN '' ELSE nspname || '.' END || relname
+              OFFSET 0) c;
+
+-- `pg_restore --clean` drops the event triggers before any constraint, and makes them last. If its dump lacks them, only
+-- its presence tells its changes from a migration's.
+CREATE FUNCTION is_half_restored() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    IF (SELECT count(*) < 3 FROM pg_event_trigger
+        WHERE evtname IN ('siteswitch_altering', 'siteswitch_rewriting', 'siteswitch_altered')) THEN
+        RETURN true;
+    END IF;
+    PERFORM pg_stat_clear_snapshot();
+    IF NOT EXISTS (SELECT FROM pg_stat_get_activity(NULL) WHERE application_name = 'pg_restore'
+                   AND datid = (SELECT oid FROM pg_database WHERE datname = current_database())) THEN
+        RETURN false;
+    END IF;
+    RETURN EXISTS (SELECT FROM changes WHERE changed);
+END $$;
+
 -- The guard calls this in each transaction that has written. Its locks say which tables and sequences it has touched.
 -- Returns why it must not commit, if so, and `rekeyed` for each of those tables that has changed.
 CREATE FUNCTION vet_commit(OUT refusal text, OUT unverified text) LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
@@ -113,11 +140,11 @@ BEGIN
     IF FOUND THEN
         RETURN;
     END IF;
-    SELECT format('%1$s has been made anew, and is not copied. Run `siteswitch adopt --remove %1$s`, and adopt it again.', name)
-    INTO refusal FROM unnest(written) w (oid),
-        LATERAL (SELECT CASE WHEN nspname = 'public' THEN '' ELSE nspname || '.' END || relname AS name
-                 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = w.oid OFFSET 0) t
-    WHERE relation_of('table:' || name) <> w.oid;
+    IF is_half_restored() THEN  -- A cascade may not have run.
+        refusal := 'A restore of this site''s database is under way, or broke off. Finish the restore, or repeat it.';
+        RETURN;
+    END IF;
+    SELECT reason || '.' INTO refusal FROM remade WHERE oid = ANY ((written || altered)::oid[]);
     IF FOUND THEN
         RETURN;
     END IF;
