@@ -1,0 +1,13 @@
+# A new deployment never wrote if its auditors started late
+
+**Found by** an independent check of the known limits (K198).
+
+**How it showed.** Each site waited for the other's copy.
+
+**Cause.** Only auditors gave the first watermark, and only while the journal had no intent. A trial write is one.
+
+**Fix.** The scribe gives it before it opens the first epoch. Letting the auditors do so later was rejected, since two emptied databases look the same.
+
+**Cost.** None.
+
+**Test.** `test_a_new_deployment_writes_though_its_auditors_start_late`.
