@@ -51,6 +51,7 @@ class ScriptedDesk:
         self.site = site
         self.operations = operations
         self.outcome = "done"
+        self.informed = True
         self.only_copies = []
         self.lines = []
         self.sides = {}
@@ -83,6 +84,9 @@ class ScriptedDesk:
             operation.outcome, operation.reason = self.outcome, f"The script says {self.outcome}."
             operation.epoch, operation.writer, operation.write_pause_seconds = 3, "east", 0.4
         return operation
+
+    async def has_writers_records(self):
+        return self.informed
 
     async def history(self, limit):
         return list(self.operations.values())[-limit:]

@@ -148,3 +148,31 @@ def test_the_command_calls_only_its_first_copy_of_an_order_the_only_one(pair):
     pair.west.start = fail
     assert pair.run("switch", "--to", "west", "--yes", "--json")[0] == 0
     assert (pair.west.only_copies, pair.east.only_copies) == ([True], [False])
+
+
+def test_without_the_writers_records_no_report_passes_for_complete(pair):
+    pair.east.informed = pair.west.informed = False
+    for command in (["report"], ["conflicts", "list"]):
+        code, answer, _ = pair.run(*command, "--json")
+        assert (code, answer["outcome"]) == (6, "unknown")
+    assert b"operations may be missing" in pair.run("history")[1]
+    pair.west.informed = True
+    assert pair.run("report", "--json")[0] == 0
+
+
+def test_an_order_that_cannot_be_followed_for_a_while_is_not_answered_as_a_refusal(pair):
+    watch, failures = pair.east.watch, [StoreError("west does not answer")]
+
+    async def fail_once(*arguments):
+        if failures:
+            raise failures.pop()
+        return await watch(*arguments)
+
+    pair.east.watch = fail_once
+    assert pair.call("/api/switch", {"to": "west"})[0] == 200
+
+
+def test_a_plain_report_names_open_findings_though_no_failover_has_run(pair):
+    pair.east.lose(["Lost"])
+    pair.east.operations.clear()
+    assert b"Not settled: f1" in pair.run("report")[1]

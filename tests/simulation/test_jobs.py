@@ -8,7 +8,7 @@ import pytest
 from steps import FILE, until, write
 
 from siteswitch.jobs.runner import Runner
-from siteswitch.protocol.operations import Failover, Rehearse, Switch
+from siteswitch.protocol.operations import Abort, Failover, Rehearse, Switch
 from siteswitch.runtime import clock
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
@@ -120,3 +120,34 @@ async def rehearse_with_no_runner_at_the_standby(world, clients, faults, operato
 
 def test_a_rehearsal_fails_if_no_job_would_take_over():
     assert run_script(rehearse_with_no_runner_at_the_standby, Layout()).offences == []
+
+
+async def abort_while_a_job_is_slow_to_stop(world, clients, faults, operator):
+    await (quick := Jobs(world, ["east"], stopping_s=0)).run_at("east")
+    slow = Jobs(world, [], stopping_s=60)
+    runner = Runner(world.services["east-web-0"]._site, "slow", partial(Job, slow, "east"), 60)
+    world.loop.after(0, world.process("east-web-0"), runner.start)
+    await slow.run_at("east")
+    order = asyncio.create_task(operator.order(Switch("west")))
+    await until(lambda: quick[0].end < world.loop.now)
+    assert (await operator.order(Abort())).outcome == "done"
+    await quick.run_at("east")
+    assert (await order).outcome == "aborted"
+
+
+async def lose_the_controller_during_the_drain(world, clients, faults, operator):
+    await (jobs := Jobs(world)).run_at("east")
+    with faults.lagging("blobs", 15):
+        await write(clients, FILE)
+        order = asyncio.create_task(operator.order(Switch("west")))
+        await until(lambda: jobs[0].end + 2 < world.loop.now)
+        world.kill("west-controller-0")
+        await jobs.run_at("west")
+    world.start("west-controller-0")
+    await order
+    assert [job.site for job in jobs] == ["east", "west"]
+
+
+@pytest.mark.parametrize("script", [abort_while_a_job_is_slow_to_stop, lose_the_controller_during_the_drain])
+def test_jobs_stay_stopped_for_just_as_long_as_their_switch_runs(script):
+    assert run_script(script, Layout()).offences == []

@@ -19,7 +19,7 @@ def install(world, **named):
     """Each hook's command is its name, how long it takes and how it ends. Returns the log of their beginnings."""
     log = []
 
-    async def execute(command, event):
+    async def execute(command, event, _timeout_s):
         log.append((command[0], json.loads(event)["writer"]))
         await asyncio.sleep(command[1])
         return command[2], ""
@@ -95,6 +95,45 @@ async def rehearse_a_slow_release(world, clients, faults, operator):
     assert (rehearsal.outcome, "more than the 4 s allowed" in rehearsal.reason) == ("needs_attention", True)
 
 
+async def lose_a_rehearsal_s_controller(world, clients, faults, operator):
+    log = install(world, hold=("pause", 2, True, 0), release=("resume", 0, True, 0))
+    order = asyncio.create_task(operator.order(Rehearse("west")))
+    await until(lambda: log)
+    world.kill("west-controller-0")
+    world.start("west-controller-0")
+    assert ((await order).outcome, log[-1]) == ("aborted", ("release", "east"))
+    world.config.hooks.clear()
+
+
+async def lose_the_new_site_before_it_releases(world, clients, faults, operator):
+    log = install(world, hold=("pause", 0, True, 0), slow=("resume", 2, True, 0), release=("resume", 0, True, 1))
+    order = asyncio.create_task(operator.order(Switch("west")))
+    await until(lambda: ("slow", "west") in log)
+    with faults.stopped("west"):
+        assert (await operator.order(Failover("east"))).writer == "east"
+        await until(lambda: ("release", "east") in log)
+    await order
+    world.config.hooks.clear()
+
+
+async def rehearse_as_a_dry_run(world, clients, faults, operator):
+    log = install(world, hold=("pause", 0, True, 0), release=("resume", 0, True, 0))
+    assert ((await operator.order(Rehearse("west", dry_run=True))).outcome, log) == ("done", [])
+    world.config.hooks.clear()
+
+
+async def refuse_a_move_at_a_site_that_is_cut_off(world, clients, faults, operator):
+    log = install(world, dns=("after", 0, True, 0))
+    with faults.isolated("east"):
+        await operator.order(Failover("west"))
+        desk = world.services["east-controller-0"]
+        await world.ask("east-controller-0", desk.start("back", Switch("east"), "", only_copy=True), 10)
+        await asyncio.sleep(10)
+        switch = await world.ask("east-controller-0", desk.watch("back", 0, 0), 10)
+    world.config.hooks.clear()
+    assert (switch.outcome, switch.writer, log) == ("refused", None, [("dns", "west"), ("dns", None)])
+
+
 async def take_long(world, clients, faults, operator):
     install(world, warm=("before", 70, True, 0))
     switch = await operator.order(Switch("west"), 200)
@@ -125,6 +164,10 @@ async def rehearse_a_failing_hook(world, clients, faults, operator):
         take_long,
         rehearse_a_failing_hook,
         rehearse_a_slow_release,
+        lose_a_rehearsal_s_controller,
+        lose_the_new_site_before_it_releases,
+        rehearse_as_a_dry_run,
+        refuse_a_move_at_a_site_that_is_cut_off,
     ],
 )
 def test_hooks(script):

@@ -8,6 +8,7 @@ from msgspec import Meta, Struct
 
 from siteswitch.api import views
 from siteswitch.api.paging import BATCH, cursor_after, cursor_from
+from siteswitch.api.report import expect_writers_records
 from siteswitch.api.routing import Call, Input, KeyQuery, Refusal, Routes, stream, version_from
 from siteswitch.operations import conflicts as operation
 from siteswitch.payload import Payload
@@ -31,6 +32,7 @@ class Conflicts(Struct):
 @routes.get("/api/conflicts", "operator")
 async def conflicts(call: Call, query: ConflictsQuery) -> Conflicts:
     """One page of the stranded writes whose key was changed or deleted since."""
+    await expect_writers_records(call)
     lines = await call.desk.findings(None, ["conflict"], after=cursor_from(query.after), limit=query.limit)
     return Conflicts([*map(views.Finding.of, lines)], cursor_after(lines[-1]) if len(lines) >= query.limit else None)
 

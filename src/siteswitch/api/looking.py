@@ -73,11 +73,14 @@ class HistoryQuery(Input):
 
 class History(Struct):
     operations: list[views.Operation]
+    complete: bool
+    """False if the writer's records cannot be had, so that later operations may be missing."""
 
 
 @routes.get("/api/operations")
 async def history(call: Call, query: HistoryQuery) -> History:
     """The latest operations, oldest first. An unfinished one is `unknown` while its site does not answer."""
+    complete = await call.desk.has_writers_records()
     operations = sorted(await call.desk.history(query.limit), key=lambda operation: operation.rank)
     shown = [views.Operation.of(operation) for operation in operations]
     if unfinished := [operation for operation in shown if operation.outcome is None]:
@@ -86,7 +89,7 @@ async def history(call: Call, query: HistoryQuery) -> History:
                 if operation.controller in call.config.places[name].controllers:
                     operation.outcome = "unknown"
                     operation.reason = f"{name} does not answer, so it is not known whether this still runs there."
-    return History(shown)
+    return History(shown, complete)
 
 
 class WatchQuery(Input):

@@ -13,10 +13,13 @@ from siteswitch.api.routing import ID_PATTERN, Call, KeyQuery, Refusal, Route, R
 from siteswitch.config import Config
 from siteswitch.protocol import cases, operations
 from siteswitch.protocol.transactions import is_row
+from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.retry import persist
 
 _MAX_WHY = 1000
 _MOST = {"max_pause_s": operations.MAX_WAIT_S, "drain_timeout_s": operations.MAX_WAIT_S, "keys_per_s": 10**9}
 _WATCH_S = 5
+_PATIENCE_S = 30
 
 routes = Routes()
 
@@ -53,7 +56,11 @@ async def _order(call: Call, order: operations.AnyOrder) -> web.Response:
 
 
 async def _next(call: Call, operation: operations.Operation) -> operations.Operation:
-    newer = await call.desk.watch(operation.id, operation.revision, _WATCH_S)
+    """An order that may still run is never answered as one that was not taken."""
+    try:
+        newer = await persist(partial(call.desk.watch, operation.id, operation.revision, _WATCH_S), _PATIENCE_S)
+    except FAULTS:
+        newer = None
     if newer is None or call.request.transport is None:
         raise Refusal(504, f"Contact with operation {operation.id} was lost. It may go on; ask /api/status.")
     return newer

@@ -195,6 +195,8 @@ def history(history: Json) -> str:
         lines.append(f"{when} UTC  {order(each)}  by {each['who']}  {ending}  [{each['operation']}]")
         lines += [f"  Why: {escaping.name(each['why'])}"] if each["why"] else []
         lines += [*map(step, each["steps"]), *map(hook, each["hooks"]), f"  {each['reason']}", ""]
+    if history.get("complete") is False:
+        lines.append("No controller can confirm that it has the writer's records, so operations may be missing.")
     return "\n".join(lines).strip() or "No operation has run."
 
 
@@ -229,8 +231,10 @@ def adoption(result: Json) -> str:
 
 
 def totals(report: Json) -> str:
+    others = ", ".join(report.get("other_reports", ()))
+    unsettled = others and f"{others}. See `report --operation ID`."
     if report["operation"] is None:
-        return str(report["reason"])
+        return f"{report['reason']}{unsettled and f' Not settled: {unsettled}'}"
     rows = [
         ("Report of", f"{report['type']} {report['operation']}"),
         ("Complete", "yes" if report["complete"] else f"NO. {report['reason']}"),
@@ -239,8 +243,8 @@ def totals(report: Json) -> str:
         ("By finding", counts(report["counts"])),
         ("By state", counts(report["states"])),
     ]
-    if others := report.get("other_reports"):
-        rows.append(("Also not settled", f"{', '.join(others)}. See `report --operation ID`."))
+    if unsettled:
+        rows.append(("Also not settled", unsettled))
     opening, *groups = report.get("summary") or [""]
     return "\n".join([fill(opening, 100), *(f"  {group}" for group in groups), table(rows)]).strip()
 

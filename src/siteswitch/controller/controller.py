@@ -9,6 +9,7 @@ from typing import Any
 
 from siteswitch.controller import hooks, inspect
 from siteswitch.controller.dispatch import perform
+from siteswitch.controller.duties import Duties
 from siteswitch.controller.lagging import lagging
 from siteswitch.controller.orphans import Orphans
 from siteswitch.controller.roll import Roll
@@ -63,6 +64,7 @@ class Controller:
             self._survey.start()
             self._observer.start()
             self._colleagues.start()
+            Duties(site, self._colleagues, self._observer.jobs).start()
             site.tasks.spawn(repeat("releasing stranded writes", self._release_if_leading, 2))
             site.tasks.spawn(repeat("verifying the stores", self._verify_if_leading, 0.3))
             site.tasks.spawn(repeat("remembering the guards", self._roll.remember, 1))
@@ -253,8 +255,27 @@ class Controller:
                 async with asyncio.timeout(0.2):
                     latest = await self.watch(status.operation.id, 0, 0)
                     status.operation = latest if latest and latest.outcome is None else None
+        theirs = self._site.config.places[self._site.peer_name].controllers
+        if not (self._is_confirmed_writer() or any(map(self._colleagues.answers, theirs))):
+            status.open_findings = status.conflicts = None
         status.advice = advise(status)
         return status
+
+    def _is_confirmed_writer(self) -> bool:
+        journal = self._site.journal
+        with contextlib.suppress(Unreachable):
+            return journal.decisive(journal.tips) and journal.state.writer == self.site
+        return False
+
+    async def has_writers_records(self) -> bool:
+        await self._site.journal.survey()
+        if self._is_confirmed_writer():
+            return True
+        with contextlib.suppress(*FAULTS):
+            async with asyncio.timeout(_CLAIM_S):
+                await self._colleagues.pull()
+            return True
+        return False
 
     async def _catch_up(self) -> None:
         with contextlib.suppress(*FAULTS):
@@ -281,12 +302,23 @@ class Controller:
             if found and found.same_as is not None:
                 found = await self._casebook.operation(found.same_as)
         else:
-            found = next((op for op in await notable(self._site) if op.report is not None), None)
+            found = await self._latest_report()
         if not found:
             return None
         self._note_unprotected(found)
         counts = await self._reports.counts(found)
         return await as_it_stands(self._site, found), counts
+
+    async def _latest_report(self) -> Operation | None:
+        """A give-up makes its failover's report the latest again, since that lists what was given up."""
+        reports = [op for op in await notable(self._site) if op.report is not None]
+        failover = next((op for op in reports if isinstance(op.order, operations.Failover)), None)
+        if failover and failover is not reports[0]:
+            for op in await self._casebook.operations(_RUNS_KEPT):
+                gave_up = isinstance(op.order, operations.Reconcile) and op.order.give_up_on and op.begun
+                if gave_up and op.rank > reports[0].rank:
+                    return failover
+        return next(iter(reports), None)
 
     async def unsettled(self) -> set[str]:
         return await self._casebook.unsettled()

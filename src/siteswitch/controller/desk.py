@@ -31,6 +31,12 @@ class Desk(Protocol):
     async def watch(self, id_: str, revision: int, wait_s: float) -> Operation | None:
         """The operation, as soon as it has passed `revision` or ended, or after the wait. None if it is not known."""
 
+    async def has_writers_records(self) -> bool:
+        """Whether a quorum confirms that this site writes, or the other site's records have just been copied.
+
+        Otherwise the history, the reports and the conflicts here may lack anything, even a failover.
+        """
+
     async def history(self, limit: int) -> list[Operation]: ...
 
     async def report(self, operation: str | None) -> tuple[Operation, dict[tuple[str, FindingState], int]] | None:

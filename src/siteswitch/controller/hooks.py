@@ -9,14 +9,13 @@ import math
 import os
 import signal
 import tempfile
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from itertools import product
 
 import aiohttp
 import msgspec
 
 from siteswitch.config import ConfigError, Hook
-from siteswitch.network.calls import Unreachable
 from siteswitch.operations.run import Ended, Run
 from siteswitch.protocol import operations
 from siteswitch.protocol.operations import HookResult, Moment
@@ -24,6 +23,8 @@ from siteswitch.runtime import clock
 
 _KEPT_BYTES = 300
 _PIPE_BYTES = 1 << 20
+_WATCHDOG = '[ "$(timeout "$1" head -n 1)" ] || kill -s KILL -- "-$2" 2>/dev/null'
+_WATCHDOG_SLACK_S = 1.0
 _Emergency = operations.Failover | operations.Abort
 _EMERGENCY_S = 60.0
 """How long all its `before` hooks together may hold it up."""
@@ -58,12 +59,18 @@ async def around(run: Run, perform: Callable[[Run], Awaitable[Ended]]) -> Ended:
 async def fire(run: Run, moments: tuple[Moment, ...], ending: Ended | None = None, limit_s: float = math.inf) -> bool:
     """Run the hooks that are due, by their `order`, and return whether all succeeded. A takeover repeats only unended
     ones. Once a failure has stopped the operation, the later hooks that would have prepared it are left out."""
-    operation, deadline = run.operation, clock.now() + limit_s
+    operation = run.operation
+    if operation.order.dry_run:
+        return True
     operation.hooks = [result for result in operation.hooks if result.succeeded is not None]
     ended = {(result.name, result.when) for result in operation.hooks}
     type_ = type(operation.order).__struct_config__.tag
     hooks = {name: hook for name, hook in run.site.config.hooks.items() if type_ in hook.operations}
     may_stop = moments in (("before",), ("pause",)) and not isinstance(operation.order, _Emergency)
+    holds_requests = moments in (("pause",), ("resume",))  # The switch has only just heard from a quorum.
+    if not holds_requests and any(when in hook.when for hook in hooks.values() for when in moments):
+        await run.reaches_quorum()
+    deadline = clock.now() + limit_s
     for turn in sorted({hook.order for hook in hooks.values()}):
         if may_stop and _failures(run, moments):
             break
@@ -83,10 +90,8 @@ def _failures(run: Run, moments: tuple[Moment, ...]) -> list[str]:
 
 
 def _event(run: Run, when: Moment, ending: Ended | None) -> bytes:
-    operation, writer, epoch = run.operation, None, None
-    with contextlib.suppress(Unreachable):
-        state = run.site.journal.state
-        writer, epoch = state.writer, state.epoch
+    operation, state = run.operation, run.confirmed_state
+    writer, epoch = (state.writer, state.epoch) if state else (None, None)
     event = {"when": when, "operation": operation.id, "order": operation.order, "who": operation.who}
     outcome = {"outcome": ending and ending.outcome, "reason": ending and ending.happened, "counts": operation.counts}
     return msgspec.json.encode({"format": 1, **event, **outcome, "writer": writer, "epoch": epoch})
@@ -96,7 +101,7 @@ async def _call(hook: Hook, event: bytes, result: HookResult, timeout_s: float) 
     started = clock.now()
     try:
         async with asyncio.timeout(timeout_s):
-            ending = await (_post(hook.url.reveal(), event) if hook.url else _execute(hook.command, event))
+            ending = await (_post(hook.url.reveal(), event) if hook.url else _execute(hook.command, event, timeout_s))
     except TimeoutError:
         ending = False, f"it did not end within {round(timeout_s, 2):g} s"
     except aiohttp.ClientError as error:
@@ -113,7 +118,7 @@ async def _post(url: str, event: bytes) -> tuple[bool, str]:
         return 200 <= response.status < 300, f"HTTP {response.status}"
 
 
-async def _execute(command: list[str], event: bytes) -> tuple[bool, str]:
+async def _execute(command: list[str], event: bytes, timeout_s: float) -> tuple[bool, str]:
     """The hook has ended when its process has. A daemon that it leaves may keep its input and output open."""
     output = _Output()
     with tempfile.TemporaryFile() as stdin, output.sink:
@@ -123,13 +128,27 @@ async def _execute(command: list[str], event: bytes) -> tuple[bool, str]:
             *command, stdin=stdin, stdout=output.sink, stderr=output.sink, start_new_session=True
         )
     try:
-        code = await process.wait()
-    except asyncio.CancelledError:
+        async with _watched(process.pid, timeout_s):
+            code = await process.wait()
+    except BaseException:
         with contextlib.suppress(ProcessLookupError):
             os.killpg(process.pid, signal.SIGKILL)
         raise
     output.read()
     return code == 0, ": ".join([f"exit {code}", *output.tail.decode(errors="replace").strip().splitlines()[-1:]])
+
+
+@contextlib.asynccontextmanager
+async def _watched(group: int, timeout_s: float) -> AsyncIterator[None]:
+    """No hook outlives its controller, or its time if that is frozen: it could take effect after those that undo it."""
+    limit = f"{timeout_s + _WATCHDOG_SLACK_S:f}"
+    watchdog = await asyncio.create_subprocess_exec(
+        "/bin/sh", "-c", _WATCHDOG, "watchdog", limit, str(group), stdin=asyncio.subprocess.PIPE, start_new_session=True
+    )
+    try:
+        yield
+    finally:
+        await watchdog.communicate(b"ended\n")
 
 
 class _Output:

@@ -82,6 +82,9 @@ async def _fail_over(
     seize = partial(Seize, operation.id, order.confirm_down, order.expect_epoch)
     hand_to_a_scribe = partial(follow, run, partial(seize, accept_backup=order.accept_backup), OPEN_S)
     progress = await hand_to_a_scribe()
+    if run.resumed and not (progress and progress.outcome) and not order.accept_backup and await _still_holds(run):
+        run.resumed, run.has_rival = False, True
+        progress = await hand_to_a_scribe()
     while progress and not (progress.outcome or run.resumed or order.accept_backup) and await _is_dropped(run):
         # A keeper may hold the first scribe's opening, so nobody can say any more that nothing has changed.
         with contextlib.suppress(Ended):
@@ -91,6 +94,11 @@ async def _fail_over(
     if progress and progress.outcome == "refused" and not (run.resumed or order.accept_backup or _has_moved(run)):
         await _check_failover(run, order)  # It knows better what to advise.
     return await _failure(run, progress) or await trial.after_failover(run, observer.survey, report())
+
+
+async def _still_holds(run: Run) -> bool:
+    """Its scribe has ended as well as its first controller, and the order has not lapsed, even while this waited."""
+    return await run.unattended_s() is not None and await _is_dropped(run) and await run.unattended_s() is not None
 
 
 async def _is_dropped(run: Run) -> bool:

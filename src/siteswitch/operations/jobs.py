@@ -6,6 +6,7 @@ from contextlib import contextmanager
 
 from siteswitch.operations.run import Run
 from siteswitch.protocol.messages.controllers import JobCheckIn
+from siteswitch.protocol.messages.moves import Inquire
 from siteswitch.protocol.operations import STOP_JOBS
 from siteswitch.runtime import clock
 from siteswitch.runtime.tasks import Signal
@@ -53,4 +54,7 @@ class Jobs:
 
             deadline = clock.now() + max(job.grace_s for job in jobs) + _SILENT_S
             while not await self._answered.until(have_stopped, _HELD_S) and clock.now() < deadline:
-                pass
+                scribes = list(run.site.config.places[run.site.name].scribes)
+                told = await run.site.journal.ask(Inquire(run.operation.id), _HELD_S, nodes=scribes)
+                if any(progress and progress.outcome for progress in told.values()):
+                    return  # It has been aborted.

@@ -19,6 +19,7 @@ _NAMED = 3
 async def rehearse(run: Run, order: operations.Rehearse, observer: Observer, fire: Fire) -> Ended:
     site = run.site
     if run.resumed:
+        await fire(run, ("resume",))  # The first controller may have held requests.
         return Ended("aborted", "The rehearsal's controller stopped.", "Run the same command again.")
     run.step(operations.CHECK)
     state = await run.state(1.0)

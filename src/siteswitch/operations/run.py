@@ -52,6 +52,8 @@ class Run:
         self._started = clock.now() - operation.seconds
         self._step_started = clock.now() - (operation.steps[-1].seconds if operation.steps else 0)
         self._step_closed = self._decided = False
+        self._refuted: Version | None = None
+        """Where the journal stood when a quorum last failed to answer, unless one has answered since."""
         self._saving = asyncio.Lock()
 
     @property
@@ -159,10 +161,27 @@ class Run:
                 return max(seconds, 0)
         return None
 
+    async def reaches_quorum(self) -> bool:
+        reached = self.site.journal.decisive(await self.site.journal.survey())
+        self._refuted = None if reached else self._safe()
+        return reached
+
+    def _safe(self) -> Version:
+        return max((tip.safe for tip in self.site.journal.tips.values()), default=0)
+
+    @property
+    def confirmed_state(self) -> State | None:
+        """A site that is cut off still takes itself for the writer, so nobody is told of one without a quorum."""
+        journal = self.site.journal
+        with contextlib.suppress(Unreachable):
+            if journal.decisive(journal.tips) and self._refuted != self._safe():
+                return journal.state
+        return None
+
     async def state(self, timeout_s: float = 3.0) -> State:
         """As a quorum of keepers has it now."""
         deadline = clock.now() + timeout_s
-        while not self.site.journal.decisive(await self.site.journal.survey()):
+        while not await self.reaches_quorum():
             if clock.now() > deadline:
                 raise Unreachable("fewer than two places answer")
             await asyncio.sleep(0.1)
@@ -185,10 +204,13 @@ class Run:
 
     def end(self, ending: Ended) -> None:
         operation, now = self.refresh(), "The epoch and the writer are not known here."
-        with contextlib.suppress(*FAULTS):
-            state = self.site.journal.state
+        operation.epoch = operation.writer = None
+        if state := self.confirmed_state:
             operation.epoch, operation.writer = state.epoch, state.writer
             now = f"{state.writer} is the writer, in epoch {state.epoch}."
+        elif operation.order.dry_run:  # The order that follows is bound to this epoch, and refused in any other.
+            with contextlib.suppress(Unreachable):
+                operation.epoch = self.site.journal.state.epoch
         unchanged = "Nothing changed: " if ending.outcome == "refused" or operation.order.dry_run else ""
         operation.reason = " ".join(filter(None, [ending.happened, unchanged + now, ending.next_step]))
         operation.outcome = ending.outcome

@@ -1,0 +1,64 @@
+"""What a switch or a rehearsal at the other site owes the application, should that site's controllers be lost.
+
+It follows from the operation's record, which is left as it is: only the other site knows how the operation ended.
+"""
+
+import asyncio
+
+from siteswitch.controller import hooks
+from siteswitch.operations.colleagues import Colleagues
+from siteswitch.operations.jobs import Jobs
+from siteswitch.operations.moves import await_scribe
+from siteswitch.operations.run import Run, notable, site_running
+from siteswitch.protocol.messages.moves import Inquire
+from siteswitch.protocol.operations import Operation, Rehearse, Switch
+from siteswitch.runtime.retry import repeat
+from siteswitch.site import Site
+
+_ASK_S, _AGAIN_S = 1.5, 0.3
+
+
+class Duties:
+    def __init__(self, site: Site, colleagues: Colleagues, jobs: Jobs) -> None:
+        self._site, self._colleagues, self._jobs = site, colleagues, jobs
+        self._released: set[str] = set()
+
+    def start(self) -> None:
+        self._site.tasks.spawn(repeat("releasing held requests", self._release_requests, 1))
+        self._site.tasks.spawn(repeat("keeping jobs stopped", self._keep_jobs_stopped, _AGAIN_S))
+
+    async def _unfinished(self) -> list[Operation]:
+        return [op for op in await notable(self._site) if isinstance(op.order, Switch | Rehearse) and not op.outcome]
+
+    async def _release_requests(self) -> None:
+        site, theirs = self._site, self._site.config.places[self._site.peer_name].controllers
+        hooked = any("resume" in hook.when for hook in site.config.hooks.values())
+        if not hooked or any(map(self._colleagues.answers, theirs)) or not self._colleagues.leads():
+            return
+        unfinished = await self._unfinished()
+        if any(site_running(site, operation) == site.name for operation in unfinished):
+            return  # That one may be holding requests now.
+        for operation in unfinished:
+            if operation.id not in self._released and await self._is_past_its_pause(operation):
+                await hooks.fire(Run(site, operation, self._colleagues), ("resume",))
+                self._released.add(operation.id)
+
+    async def _is_past_its_pause(self, operation: Operation) -> bool:
+        """A switch that has moved nothing is taken over and aborted instead: see `orphans.py`."""
+        if isinstance(operation.order, Rehearse):
+            return True
+        state = await await_scribe(self._site, _ASK_S)
+        return state is not None and operation.checked_after not in (None, state.operation)
+
+    async def _keep_jobs_stopped(self) -> None:
+        """The scribes finish a switch without its controller. A job that started again would be killed unwarned."""
+        for operation in await self._unfinished() if self._jobs.at(self._site.name) else ():
+            if isinstance(operation.order, Switch) and await self._is_taking_the_writes(operation):
+                with self._jobs.stopped(self._site.name):
+                    while await self._is_taking_the_writes(operation):
+                        await asyncio.sleep(_AGAIN_S)
+
+    async def _is_taking_the_writes(self, switch: Operation) -> bool:
+        scribes = list(self._site.config.places[self._site.peer_name].scribes)
+        told = await self._site.journal.ask(Inquire(switch.id), _ASK_S, nodes=scribes)
+        return any(progress and not progress.outcome for progress in told.values())

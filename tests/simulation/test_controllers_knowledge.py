@@ -1,0 +1,61 @@
+"""A controller says only what it can confirm, and takes up what a lost one had begun."""
+
+import asyncio
+
+import pytest
+from steps import write
+
+from siteswitch.protocol.operations import Audit, Failover, Reconcile
+from siteswitch_lab.simulation.layout import Layout
+from siteswitch_lab.simulation.run import run_script
+
+
+async def ask_the_old_site(world, clients, faults, operator):
+    async def known():
+        await asyncio.sleep(5)
+        desk = world.services["east-controller-0"]
+        status = await world.ask("east-controller-0", desk.status(), 10)
+        return status.open_findings, await world.ask("east-controller-0", desk.has_writers_records(), 10)
+
+    with faults.stopped("east"):
+        await operator.order(Failover("west"))
+        world.kill("west-controller-0")
+    assert await known() == (None, False)
+    world.start("west-controller-0")
+    assert await known() == (0, True)
+
+
+async def give_up_after_an_audit(world, clients, faults, operator):
+    async def latest():
+        return (await world.ask("west-controller-0", world.services["west-controller-0"].report(None), 10))[0].id
+
+    with faults.stopped("east"):
+        failover = await operator.order(Failover("west"))
+        assert (await operator.order(Audit())).id == await latest()
+        await operator.order(Reconcile("east"))
+        assert await latest() == failover.id
+
+
+async def restart_the_scribe_and_the_controller(world, clients, faults, operator):
+    def restart():
+        for scribe in world.named("west", "scribe"):
+            world.kill(scribe)
+        struck.set()
+
+    struck = asyncio.Event()
+    with faults.stopped("east"):
+        await asyncio.sleep(3)
+        world.events.tripwires["Promise"] = restart
+        order = asyncio.create_task(operator.order(Failover("west")))
+        await struck.wait()
+        await asyncio.sleep(1)
+        world.kill("west-controller-0")
+        for name in (*world.named("west", "scribe"), "west-controller-0"):
+            world.start(name)
+        assert (await order).outcome == "done"
+        await write(clients, site="west")
+
+
+@pytest.mark.parametrize("script", [ask_the_old_site, give_up_after_an_audit, restart_the_scribe_and_the_controller])
+def test_controllers(script):
+    assert run_script(script, Layout()).offences == []
