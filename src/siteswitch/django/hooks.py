@@ -1,7 +1,7 @@
 """Wraps three functions of Django's request handler, and a queryset's `delete`.
 
 No middleware can put a block around the view alone, or see an exception that another has answered for. Outside a
-request that passes through `GuardMiddleware`, the wrappers do nothing.
+request that passes through `GuardMiddleware`, the handler's wrappers do nothing.
 """
 
 import functools
@@ -14,6 +14,7 @@ from django.core.handlers.base import BaseHandler
 from django.db import connections, router
 from django.db.models import QuerySet
 
+from siteswitch.django.postgresql.holding import HoldingWrapper
 from siteswitch.django.scope import current
 
 
@@ -46,14 +47,14 @@ def _noting(handle: Callable[..., Any]) -> Callable[..., Any]:
 
 
 def _always_writing(delete: Callable[..., Any]) -> Callable[..., Any]:
-    """Django may look for the rows first, and send no DELETE if it finds none. The request would then pass for a read,
+    """Django may look for the rows first, and send no DELETE if it finds none. The call would then pass for a read,
     and be answered before the transaction that did delete them is safe."""
 
     @functools.wraps(delete)
     def run(rows: Any) -> Any:
         counts = delete(rows)
-        if not counts[0] and (whole := current().request) and not whole.is_safe:
-            connection = connections[rows._db or router.db_for_write(rows.model, **rows._hints)]
+        connection = connections[rows._db or router.db_for_write(rows.model, **rows._hints)]
+        if not counts[0] and isinstance(connection, HoldingWrapper):
             with connection.cursor() as cursor:
                 cursor.execute(f"DELETE FROM {connection.ops.quote_name(rows.model._meta.db_table)} WHERE 1 = 0")
         return counts
@@ -62,11 +63,16 @@ def _always_writing(delete: Callable[..., Any]) -> Callable[..., Any]:
 
 
 @functools.cache
+def install_deletes() -> None:
+    """The backend calls this, since a job or a command loads no middleware."""
+    QuerySet.delete = _always_writing(QuerySet.delete)  # type: ignore[method-assign]
+
+
+@functools.cache
 def install() -> None:
     for owner, name, wrap in (
         (BaseHandler, "make_view_atomic", _around_view),
         (BaseHandler, "process_exception_by_middleware", _noting),
         (exception, "response_for_exception", _noting),
-        (QuerySet, "delete", _always_writing),
     ):
         setattr(owner, name, wrap(getattr(owner, name)))

@@ -18,9 +18,20 @@ from siteswitch.django.changes import Change, deciding_note, finish_earlier, ver
 from siteswitch.django.postgresql.base import open_transaction
 from siteswitch.django.postgresql.holding import Effect, HoldingWrapper
 from siteswitch.django.scope import current, expect_first_run, guard
-from siteswitch.guard import InvalidRequest, Key, Missing, NotFound, Payload
+from siteswitch.guard import (
+    Condition,
+    ConditionFailed,
+    InvalidRequest,
+    Key,
+    Missing,
+    NotFound,
+    Overtaken,
+    Payload,
+    SyncGuard,
+)
 from siteswitch.payload import CHUNK_BYTES
 from siteswitch.protocol.journal import Fate
+from siteswitch.protocol.versions import NEWER_THAN_ANY
 
 T = TypeVar("T")
 
@@ -54,6 +65,17 @@ def _stays_taken(key: Key) -> bool:
     """A file that is not found may have been given up, or have only the bytes that a lost replacement has deleted."""
     head = guard().run(lambda opened: opened.absence.head(key))
     return bool(head and not head.deleted) or guard().run(lambda opened: opened.absence.stays_taken(key))
+
+
+def _confirm_absence(key: Key) -> None:
+    """Finding no file is no delete: its tombstone may be unconfirmed, or the other site may have a write that this one
+    has not seen. A new tombstone covers both. It replaces no file, so no rollback has to undo it."""
+    delete = partial(SyncGuard.delete, guard(), *key, condition=Condition(exists=False, below=NEWER_THAN_ANY))
+    while True:
+        with contextlib.suppress(Overtaken):
+            with contextlib.suppress(ConditionFailed):  # A file has been saved since, and comes after this delete.
+                current().writing(delete)
+            return
 
 
 def _defer(effect: Effect) -> bool:
@@ -180,10 +202,18 @@ class Storage(storage.Storage):
         if open_transaction():
             version = current().writing(partial(version_of, key))
             exists = version or earlier or _stays_taken(key) or guard().run(lambda one: one.absence.lost_bodies(key))
-            if not exists or _defer(Change(key, version, earlier)):
+            if not exists:
+                _confirm_absence(key)
+                return
+            if _defer(Change(key, version, earlier)):
                 return
         outcome.expect_not_undone(in_any_thread=True)
-        for one in (name, *earlier):
+        current().expect_no_hidden_request()
+        try:
+            guard().delete(*key)
+        except NotFound:
+            _confirm_absence(key)
+        for one in earlier:
             with contextlib.suppress(NotFound):
                 guard().delete(self.kind, one)
 

@@ -26,13 +26,14 @@ class Guarded:
     def __init__(self, guard: Guard, primary: Database, listener: Listener, server: End) -> None:
         self._guard, self._primary, self._listener, self._server = guard, primary, listener, server
         self._url = primary.url
+        self._checked = ""
+        """The server that the guard had just checked when this session connected. Its login checks it again."""
         self.database, self.encrypted = database.name_in(primary.url), listener.tls is not None
 
     async def connect(self) -> None:
-        if not self._guard.may_read():
-            with suppress(Unavailable) if self.drafts else nullcontext():
-                await self._guard.expect_read()  # It finds the primary, too.
-        self._url = self._primary.url
+        with suppress(Unavailable) if self.drafts else nullcontext():
+            await self._guard.expect_read()  # It finds the primary, too.
+        self._url, self._checked = self._primary.url, self._guard.server
         try:
             await database.connect(self._url, lambda: self._server)
         except OSError as error:
@@ -51,12 +52,16 @@ class Guarded:
             finally:
                 transport.abort()
 
+    def _is_at_the_primary(self) -> bool:
+        """A deposed primary still answers, and its successor may have the same address."""
+        return self._url == self._primary.url and self._checked == self._guard.server
+
     def may_read(self) -> bool:
-        return self._guard.may_read() and self._url == self._primary.url
+        return self._guard.may_read() and self._is_at_the_primary()
 
     async def expect_read(self) -> None:
         await self._guard.expect_read()
-        if self._url != self._primary.url:
+        if not self._is_at_the_primary():
             raise Unavailable("This site's database has a new primary. Connect again.")
 
     def writable(self) -> bool:

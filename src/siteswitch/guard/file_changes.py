@@ -119,7 +119,7 @@ class FileChanges:
             raise NameTaken("The file has been stored again meanwhile.")
         try:
             await self._writer.write(
-                Write(Revision(key, 0, deleted=True), condition, request_for(f"finish {key}", version))
+                Write(Revision(key, 0, deleted=True), condition, request_for(f"finish {key}", version), first_try=True)
             )
         except (ConditionFailed, NotFound) as error:
             if await self._head(key) != head:

@@ -181,13 +181,17 @@ class Files:
         return entries
 
 
-async def erase(guard: Guard, key: Key, condition: Condition | None, idempotency_key: str | None) -> None:
+async def erase(
+    guard: Guard, key: Key, condition: Condition | None, idempotency_key: str | None, *, first_try: bool = False
+) -> None:
     """A delete that succeeds though the key is absent. It leaves a tombstone all the same, since `NotFound` is only a
     refusal: the other site may have a write that this one has not seen."""
     try:
-        await guard.delete(*key, condition=condition, idempotency_key=idempotency_key)
+        await guard.delete(*key, condition=condition, idempotency_key=idempotency_key, first_try=first_try)
     except NotFound:
-        await guard.delete(*key, condition=condition or _EVEN_IF_ABSENT, idempotency_key=idempotency_key)
+        await guard.delete(
+            *key, condition=condition or _EVEN_IF_ABSENT, idempotency_key=idempotency_key, first_try=first_try
+        )
 
 
 def _if_unchanged(version: Version, span: range, file: File) -> range:

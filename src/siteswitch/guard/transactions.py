@@ -186,9 +186,11 @@ class Block:
 
 async def commit(connection: Any, on_loop: OnLoop, *, migration: bool = False, sequel: str = "") -> Version:
     try:
-        rows, wrote, tried, unverified, actor = await _changes(connection)
+        rows, wrote, tried, unverified, actor, deletes = await _changes(connection)
+        if deletes := deletes and not migration:
+            await on_loop(Transactions.expect_delete)
         if tried and not rows and not migration:  # That no row matched is an answer that only the writer can give.
-            await on_loop(Transactions.await_earlier)
+            await on_loop(lambda journal: journal.await_earlier(deletes=deletes))
             await _expect_in_time(connection)
             await query(connection, _AWAIT_REPLICA)
         if (wrote or tried) and not rows and not migration:  # The triggers may have been lost, too.
@@ -201,7 +203,7 @@ async def commit(connection: Any, on_loop: OnLoop, *, migration: bool = False, s
         await roll_back(connection)
         raise
     if rows:
-        return await carry(_Pending(connection, len(rows)), rows, on_loop, actor)
+        return await carry(_Pending(connection, len(rows)), rows, on_loop, actor, deletes=deletes)
     _expect_replicated(await _send_commit(connection))
     return 0
 
@@ -271,6 +273,8 @@ class _Changes(NamedTuple):
     unverified: dict[str, bool]
     """As `Adoptions.changed`, for the tables that it has written to or altered."""
     actor: str
+    deletes: bool
+    """It may have run a DELETE on an adopted table, whether or not a row matched."""
 
 
 async def _changes(connection: Any) -> _Changes:
@@ -279,9 +283,11 @@ async def _changes(connection: Any) -> _Changes:
                          pg_current_xact_id_if_assigned() IS NOT NULL AS c,
                          to_regproc('siteswitch_tables.vet_commit') IS NOT NULL AS d,
                          current_setting('siteswitch.placings', true) <> '' AS e,
-                         convert_to(coalesce(current_setting('siteswitch.actor', true), ''), 'UTF8') AS f"""
-    [(watched, isolation, wrote, installed, tried, actor)] = await query(connection, settings)
-    tried = tried or (wrote and installed and await query(connection, _TRIED))
+                         convert_to(coalesce(current_setting('siteswitch.actor', true), ''), 'UTF8') AS f,
+                         current_setting('siteswitch.deletes', true) = 'on' AS g"""
+    [(watched, isolation, wrote, installed, tried, actor, deletes)] = await query(connection, settings)
+    if not tried and wrote and installed:
+        tried = deletes = await query(connection, _TRIED)
     changes = f"SELECT * FROM siteswitch_tables.checked_rows({MAX_ROWS}, {MAX_BYTES})"
     rows = await query(connection, changes) if watched == "on" else []
     unverified = "{}"
@@ -303,7 +309,9 @@ async def _changes(connection: Any) -> _Changes:
         check_name(kind, name)
     if sum(len(name.encode()) for _, name, _ in rows) > MAX_NAMES_BYTES:
         raise InvalidRequest(f"The primary keys of a transaction's rows may have {MAX_NAMES_BYTES >> 20} MiB in all.")
-    return _Changes(rows, wrote, bool(tried), json.loads(unverified), arguments.actor(actor.decode()) if rows else "")
+    return _Changes(
+        rows, wrote, bool(tried), json.loads(unverified), arguments.actor(actor.decode()) if rows else "", bool(deletes)
+    )
 
 
 def check_name(kind: str, name: str) -> None:

@@ -18,7 +18,9 @@ from siteswitch.stores.sharded import Stores
 def fork_for(write: Write, state: State | None) -> tuple[Version, Version] | None:
     """If an earlier try of this write may be unknown here: the last version that both sites know, and the one from
     which this site has gone on."""
-    if write.request in (None, TRIAL) or is_repair(write) or not (voids := state and state.unheard_voids):
+    if write.request in (None, TRIAL) or write.first_try or is_repair(write):
+        return None
+    if not (voids := state and state.unheard_voids):
         return None
     return min(above for above, _ in voids), max(below for _, below in voids)
 

@@ -29,6 +29,8 @@ class View(Struct, frozen=True):
     """Changes when the writer moves, or this site's database goes back, undoes a transaction or ends all adoption."""
     tokens: dict[str, str]
     """For each adopted kind. It changes whenever one of its keys is deleted, or is changed here by the harness."""
+    server: str = ""
+    """The server that was checked, as `SERVER_SQL` names it. The check says nothing of a connection to another."""
 
 
 class Viewer:
@@ -36,8 +38,8 @@ class Viewer:
         self._site, self._lease, self._holder = site, lease, lease.holder
         self._checks = Batcher(site.tasks, self._check, at_once=2)
         self._checked = -1
-        self.era = ""
-        """As the last check found it."""
+        self.era = self.server = ""
+        """As the last check found them."""
 
     def is_current(self) -> bool:
         """Whether the last check still stands: the lease holds, and has brought no news since that check began.
@@ -59,7 +61,7 @@ class Viewer:
         except BaseException:
             self._checked = -1
             raise
-        self._checked, self.era = heard, view.era
+        self._checked, self.era, self.server = heard, view.era, view.server
         return [view] * len(askers)
 
     async def _look(self) -> View:
@@ -92,4 +94,4 @@ class Viewer:
         era = f"{state.operation}.{state.promoted:d}.{max(here.rolled_back, here.required.get(TABLES_CACHE, 0))}"
         era += f".{standing.uninstalled}" if standing.uninstalled else ""
         unsure = {delete.key[0]: secrets.token_hex(8) for delete in unapplied}
-        return View(era, (standing.tokens or {}) | unsure)
+        return View(era, (standing.tokens or {}) | unsure, standing.server)

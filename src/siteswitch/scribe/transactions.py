@@ -62,7 +62,7 @@ async def carry_on(term: Term, call: Extend | Conclude) -> Version | None:
 
 
 async def await_earlier(term: Term, call: AwaitEarlier) -> Version | None:
-    if call.site != term.state.writer:
+    if call.site != term.state.writer or (call.deletes and term.state.alone):
         return 0
     placed, left_out = [version for version in term.open if version in term.order], term.order.left_out_through
     if not await term.changed.until(lambda: term.state.is_promoted(0) and term.open.keys().isdisjoint(placed), _WAIT_S):

@@ -18,7 +18,7 @@ from siteswitch.protocol.layouts import Adopted, Layout, Table
 from siteswitch.protocol.transactions import TABLE, table_of
 from siteswitch.protocol.versions import NEWER_THAN_ANY, Version
 from siteswitch.runtime.batcher import batches
-from siteswitch.stores.base import Floors, StoreError
+from siteswitch.stores.base import SERVER_SQL, Floors, StoreError
 from siteswitch.stores.postgres.columns import from_key
 from siteswitch.stores.postgres.database import TIMEOUT_S, Database
 from siteswitch.stores.postgres.file_notes import LEAVES_WORK
@@ -67,13 +67,13 @@ _STRAY = rf"""ARRAY(
         SELECT true FROM heads WHERE key > prefix AND key < prefix || '\x01'::bytea AND NOT deleted
         ORDER BY key LIMIT 1)
     END) AS stray"""
-_PRESENCE = f"""SELECT f.*, {_INSTALLED} AS installed, {_OUTDATED} AS outdated, {_UNINSTALLED},
+_PRESENCE = f"""SELECT f.*, {SERVER_SQL}, {_INSTALLED} AS installed, {_OUTDATED} AS outdated, {_UNINSTALLED},
                        {_STRAY.format(known="ARRAY[]::text[]")}
                 FROM floors f"""
 _KNOWN = f"ARRAY(SELECT kind FROM {_SCHEMA}.adopted WHERE enforced OR relation IS NULL)"
 _LIFE = f"life() || ' ' || to_regnamespace('{_SCHEMA}')::oid AS life, {_OUTDATED} AS outdated, {_UNINSTALLED}"
-_STANDING = f"SELECT *, {_LIFE}, {_STRAY.format(known=_KNOWN)} FROM floors, {_SCHEMA}.standing($1, $2)"
-_QUICK_STANDING = f"SELECT *, {_LIFE}, ARRAY[]::text[] AS stray FROM floors, {_SCHEMA}.standing($1, $2)"
+_STANDING = f"SELECT *, {SERVER_SQL}, {_LIFE}, {_STRAY.format(known=_KNOWN)} FROM floors, {_SCHEMA}.standing($1, $2)"
+_QUICK_STANDING = f"SELECT *, {SERVER_SQL}, {_LIFE}, ARRAY[]::text[] AS stray FROM floors, {_SCHEMA}.standing($1, $2)"
 _KEEPALIVES = "set_config('tcp_keepalives_idle', '5', false), set_config('tcp_keepalives_interval', '2', false)"
 """So that a machine which loses its power does not keep a session's lock."""
 _TURN_S = 60.0
@@ -108,6 +108,8 @@ class Fitness(Struct, frozen=True):
     """The database is of an earlier generation of adoptions than the journal."""
     uninstalled: int = 0
     """Changes whenever the last adoption ends, since the tokens go with it."""
+    server: str = ""
+    """Which one has answered."""
 
     @property
     def flaw(self) -> str:
@@ -273,7 +275,7 @@ class Tables:
                 unfinished = "its tables have not been adopted" if row["stray"] or row["outdated"] else ""
                 unapplied = frozenset(delete.version for delete in deletes)
                 floors, unfilled = Floors(row[0], row[1]), frozenset(row["stray"])
-                more = {name: row[name] for name in ("outdated", "uninstalled")}
+                more = {name: row[name] for name in ("outdated", "uninstalled", "server")}
                 return Fitness(floors, unapplied, None, unfinished, unfilled=unfilled, **more)
         try:
             row = await self._standing([from_key(d.key) for d in deletes], [d.version for d in deletes])
@@ -296,6 +298,7 @@ class Tables:
             row["undead"],
             row["outdated"],
             row["uninstalled"],
+            server=row["server"],
         )
 
     async def _standing(self, keys: list[bytes], versions: list[Version]) -> Record:

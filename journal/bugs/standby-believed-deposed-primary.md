@@ -1,0 +1,13 @@
+# The standby called rows lost on a deposed primary's word
+
+**Found by** an independent check of database takeovers (K126).
+
+**How it showed.** The writer undid acknowledged puts until `reconcile`.
+
+**Cause.** With no auditor answering, the standby read the other site's database directly, and believed an absence.
+
+**Fix.** Before it records a loss, it compares the floor that came with the answer to the journal's, and looks for a new primary if that is behind. A floor of 0 is still believed, or two restored databases would wait for each other. Other direct reads of the other site are not yet checked.
+
+**Cost.** The standby's rows wait until it has found the new primary.
+
+**Test.** See the test of a deposed primary, in tests/simulation/test_acknowledgements.py.

@@ -1,0 +1,139 @@
+"""What a client is told of a delete, a commit or a resend stays true."""
+
+import asyncio
+from dataclasses import replace
+from functools import partial
+from unittest import mock
+
+import pytest
+from steps import holds, until, write
+from test_absent_deletes import ask
+from test_unseen_tries import served, west_unaware_of
+
+from siteswitch.guard import Unavailable, carrying
+from siteswitch.protocol.file_notes import FileChange
+from siteswitch.protocol.journal import Fate, Intent
+from siteswitch.protocol.operations import Failover, Reconcile
+from siteswitch.replication import rows
+from siteswitch.runtime import clock
+from siteswitch.stores.base import Floors
+from siteswitch_lab.simulation.application import KIND, transact
+from siteswitch_lab.simulation.layout import Layout
+from siteswitch_lab.simulation.sequences import PAGE, Stage
+
+WEB = "east-web-0"
+
+
+async def match_no_row_alone(world, clients, faults, operator):
+    await asyncio.sleep(2)
+    with faults.stopped("west"):
+        await Stage(world, clients, faults, operator).fail_over("east")
+        update = await ask(world, "east", lambda guard: guard.transactions.await_earlier())
+        delete = await ask(world, "east", lambda guard: guard.transactions.await_earlier(deletes=True))
+    return (update, delete) == ("done", "Unavailable")
+
+
+def test_a_site_that_writes_alone_acknowledges_no_delete_that_matched_nothing():
+    assert holds(match_no_row_alone, Layout(witness=False))
+
+
+async def refuse_a_delete_after_its_intent(world, clients, *_):
+    await write(clients, PAGE)
+    writer = world.services[WEB]._writer
+    with mock.patch.object(writer, "_state_at", side_effect=Unavailable("No keeper answers.")) as failed:
+        told = await ask(world, "east", lambda guard: guard.delete(*PAGE, idempotency_key="once"))
+    return told == "Unavailable" and writer.lease.holder.fates.get(failed.call_args_list[0].args[0]) == Fate.REFUSED
+
+
+def test_a_delete_is_called_refused_only_once_the_journal_safely_says_so():
+    assert holds(refuse_a_delete_after_its_intent, Layout())
+
+
+async def cancel_a_commit(world, *_):
+    await asyncio.sleep(2)
+    await transact(world, WEB, ["row-0"])
+    journal = world.services[WEB].transactions
+
+    async def cancelled():
+        commit = asyncio.create_task(carrying.carry(mock.AsyncMock(), [(KIND, "a", b"x")], lambda step: step(journal)))
+        await asyncio.sleep(0.02)
+        return commit.cancel()
+
+    was_cancelled, began = await world.ask(WEB, cancelled(), 5), clock.now()
+    after = await transact(world, WEB, ["row-1"])
+    return was_cancelled and after.outcome == "acknowledged" and clock.now() - began < 1
+
+
+def test_a_cancelled_commit_holds_up_no_other():
+    assert holds(cancel_a_commit, Layout())
+
+
+async def cancel_a_large_commit_and_its_rollback(world, *_):
+    await asyncio.sleep(2)
+    journal, pending = world.services[WEB].transactions, mock.AsyncMock()
+    pending.add.side_effect = pending.roll_back.side_effect = asyncio.CancelledError
+
+    async def commit():
+        many = [(KIND, str(number), b"x") for number in range(carrying.SMALL_ROWS + 1)]
+        await asyncio.gather(carrying.carry(pending, many, lambda step: step(journal)), return_exceptions=True)
+
+    await world.ask(WEB, commit(), 10)
+    await asyncio.sleep(10)
+    return world.state().settled >= pending.add.call_args.args[0]
+
+
+def test_a_large_commit_that_is_cancelled_twice_is_settled():
+    assert holds(cancel_a_large_commit_and_its_rollback, Layout())
+
+
+async def ask_a_deposed_primary(world, clients, *_):
+    version = await write(clients, PAGE)
+    site = world.services["west-auditor-0"]._site
+    await until(lambda: site.journal.state.sites["east"].marks.get("rows", 0) > version)
+
+    async def settle():
+        absent = [Intent((PAGE[0], "unseen"), version)]
+        settling = rows.settle_absent_rows(site, site.stores.cells[0], absent, with_peer=True)
+        await asyncio.gather(settling, return_exceptions=True)
+
+    stale = mock.AsyncMock(return_value=(Floors(version - 1, version - 1), {}))
+    with mock.patch.object(site.peer.rows[0], "heads", stale), mock.patch.object(rows, "_record_lost") as lost:
+        await world.ask("west-auditor-0", settle(), 10)
+    return stale.called and not lost.called
+
+
+def test_no_row_is_called_lost_on_a_deposed_primary_s_word():
+    assert holds(ask_a_deposed_primary, Layout())
+
+
+async def finish_a_file_s_delete_after_an_incomplete_report(world, clients, faults, operator):
+    await asyncio.sleep(2)
+    with faults.stopped("east"):
+        with faults.stopped("west", "witness"):
+            await asyncio.sleep(1)
+        await asyncio.sleep(5)
+        assert not (await operator.order(Failover("west", confirm_down=("east",)))).complete
+        await write(clients, PAGE, "west")
+        key = PAGE[0], "gone"
+        return (
+            await ask(world, "west", lambda guard: guard.absence.changes.carry_out(key, FileChange(1), None)) == "done"
+        )
+
+
+def test_the_harness_takes_no_delete_of_its_own_for_a_resend():
+    assert holds(finish_a_file_s_delete_after_an_incomplete_report, Layout())
+
+
+async def resend_after_a_give_up(world, clients, faults, operator):
+    change, stage = replace(clients.new_put(PAGE), idempotent=True), Stage(world, clients, faults, operator)
+    async with west_unaware_of(partial(clients.write, change, "east"), stage):
+        edit = await write(clients, PAGE, "west")
+        assert (await operator.order(Reconcile(give_up_on="east"))).outcome == "done"
+        await clients.write(change, "west", resend=True)
+        return (await served(clients)).version == edit
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="A give-up ends the rule for unseen tries.")
+def test_a_resend_after_a_give_up_overwrites_no_later_edit():
+    if not holds(resend_after_a_give_up, Layout(witness=False)):
+        pytest.fail("The resend has replaced the edit.")
