@@ -10,4 +10,4 @@
 
 **Cost.** One more check for each gateway login, and one 503 for each stale connection.
 
-**Test.** See `a_connection_to_another_server_than_the_guard_s_is_given_up`, in tests/adoption/answering.py. The gateway's half has no test yet.
+**Test.** See `a_connection_to_another_server_than_the_guard_s_is_given_up`, in tests/adoption/answering.py, and the test of another server at one address, in tests/gateway/test_connections.py.

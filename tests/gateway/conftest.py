@@ -79,6 +79,8 @@ def server_lab(tmp_path_factory):
 class Referee:
     """Stands for the guard, whose own part is tested on a lab."""
 
+    server = "the first primary"
+
     def __init__(self):
         self.has_lease, self.commits = True, 0
         self.before_commit = self.after_commit = lambda: asyncio.sleep(0)

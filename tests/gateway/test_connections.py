@@ -227,3 +227,11 @@ async def test_a_slow_client_or_server_ties_up_little_memory(gateway):
             assert tracemalloc.get_traced_memory()[1] < 8 << 20
         finally:
             tracemalloc.stop()
+
+
+async def test_a_session_ends_once_another_server_answers_at_its_address(gateway, monkeypatch):
+    async with connect(gateway.port) as raw:
+        await raw.ask(b"SELECT 1")
+        monkeypatch.setattr(gateway, "server", "its successor")
+        raw.send(wire.query(b"SELECT 1"))
+        assert errors(await raw.until()) == ["FATAL 57P03"]
