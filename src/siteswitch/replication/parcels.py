@@ -58,8 +58,12 @@ class _Unpacked:
         self._found = found
 
     async def read(self, wanted: Sequence[Wanted], max_bytes: int) -> list[Part | Absent]:
-        found = (self._found[item.version] for item in wanted)
-        return [one.revision if wanted[0].store == "rows" else one.body for one in found]
+        return [self._part(item) for item in wanted]
+
+    def _part(self, item: Wanted) -> Part:
+        revision, body = self._found[item.version]
+        offset, length = item.span or (0, len(body))
+        return revision if item.store == "rows" else body[offset : offset + length]
 
 
 def is_in_journal(site: Site, write: Intent) -> bool:
