@@ -95,7 +95,7 @@ class Absence:
             revisions = await self._stores.revisions([(key, version)])
         if not revisions:
             raise Overtaken("The key has been written since.")
-        await self._writer.write(Write(revisions[0], Condition(one_of=(version,))), body)
+        await self._writer.write(Write(revisions[0], Condition(one_of=(version,))), body, carry=True)
 
     async def settle(self, key: Key, *, staged: bool = False) -> None:
         """For a key that a read did not find. Once this returns, the next read's "not found" can be believed.

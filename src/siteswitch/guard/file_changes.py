@@ -144,7 +144,7 @@ class FileChanges:
         if not head or head.deleted:
             revision = Revision(key, 0, body=Body(store, body.size, body.digest))
             condition = Condition(exists=False, below=(head.version if head else 0) + 1)
-            await self._writer.write(Write(revision, condition), body)
+            await self._writer.write(Write(revision, condition), body, carry=True)
         elif head.body and body.matches(head.body):
             await self._await_settled(head, change.staged)
         else:
