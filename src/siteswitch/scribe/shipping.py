@@ -93,7 +93,7 @@ class Shipper:
         for sent in asyncio.as_completed(sending):
             if (held := held + await sent) == 2:
                 return [Carriage.EARLY] * len(calls)
-        return [Carriage.SENT] * len(calls)
+        return [Carriage.BARE] * len(calls)  # Their parcels will never be safe, and their clients must be told.
 
     async def _send_to(self, route: _Route, call: Keep, shipment: Shipment) -> bool:
         """Whether that place holds them. A keeper that has fallen silent is passed over."""

@@ -1,0 +1,13 @@
+# Puts that no keeper had stored were not marked bare
+
+**Found by** an independent check of carried puts, on a lab (K137).
+
+**How it showed.** With every keeper full, six uploads were acknowledged without `Lorewiki-Bare`, and a failover lost them.
+
+**Cause.** The scribe called a shipment sent even when every place had refused it. At a low rate each put is the one that tries the keepers again.
+
+**Fix.** A shipment that has ended in fewer than two places is bare. A put whose parcel is still on its way when it is answered is, as before, marked neither carried nor bare.
+
+**Cost.** A parcel that reached just one place is no longer used, so that put travels as any bare one does.
+
+**Test.** tests/simulation/test_parcels_in_recovery.py.
