@@ -133,7 +133,7 @@ async def examine(site: Site, operation: str, window: Window, keys: list[Key]) -
     async def check_bodies(store: BodyStore) -> None:
         intents = [intent for intent in newest.values() if intent.body and intent.body.store == store]
         # One beneath a bare write is what the key falls back to, if that is lost.
-        carried = [put for put in map(window.carried.get, keys) if put and put.body and put.body.store == store]
+        carried = [put for put in window.in_parcels(keys) if put.body and put.body.store == store]
         cell = stores.cell(keys[0]).at(Priority.RECOVERY)
         rowless = {i.version: i for i in intents if i.key in lost and i is lost[i.key][0].intent}
         wanted = [intent for intent in intents if intent.version not in rowless]

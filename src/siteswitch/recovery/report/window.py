@@ -2,12 +2,12 @@
 
 import asyncio
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from itertools import chain, islice
 
 from siteswitch.network.calls import Unreachable
-from siteswitch.protocol.journal import Intent, Loss, PendingFailover
+from siteswitch.protocol.journal import Carriage, Intent, Loss, PendingFailover
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.messages.recovery import Share
 from siteswitch.protocol.versions import Version, epoch_of, sequence_of
@@ -31,7 +31,9 @@ class Window:
     """Older ones for which the newest cannot vouch, being conditional or of another epoch. And deletes, whose
     tombstones a restore may have taken since the promotion."""
     carried: dict[Key, Intent] = field(default_factory=dict)
-    """The newest for each key whose body the journal may have."""
+    """The newest for each key whose parcel is safe."""
+    sent: dict[Key, Intent] = field(default_factory=dict)
+    """The newest whose parcel may have reached no keeper. It never stands in for a carried one."""
     whole: set[Version] = field(default_factory=set)
     """Those whose bodies this report has seen to already."""
     lost: dict[Key, list[Loss]] = field(default_factory=dict)
@@ -49,14 +51,19 @@ class Window:
             yield page
 
     def add_write(self, intent: Intent) -> None:
-        if intent.carriage and self.carried.get(intent.key, intent).version <= intent.version:
-            self.carried[intent.key] = intent
+        newest = self.carried if intent.carriage >= Carriage.CARRIED else self.sent
+        if intent.carriage and newest.get(intent.key, intent).version <= intent.version:
+            newest[intent.key] = intent
         older = self.written.setdefault(intent.key, intent)
         if older is not intent:
             older, newer = (older, intent) if older.version < intent.version else (intent, older)
             self.written[intent.key] = newer
             if older.deleted or newer.expected or epoch_of(newer.version) != epoch_of(older.version):
                 self.beneath.setdefault(intent.key, []).append(older)
+
+    def in_parcels(self, keys: Iterable[Key]) -> list[Intent]:
+        """The puts whose bodies these keys may need from the journal."""
+        return [puts[key] for key in keys for puts in (self.carried, self.sent) if key in puts]
 
     def add_loss(self, loss: Loss) -> None:
         self.lost.setdefault(loss.intent.key, []).append(loss)
