@@ -1,0 +1,94 @@
+"""A put that counts as carried can be had from its parcel, and one that cannot says so."""
+
+import asyncio
+from functools import partial
+
+import pytest
+from steps import FILE, PAGE
+from test_carried import offences
+
+from siteswitch.guard import Payload
+from siteswitch.network.calls import Unreachable
+from siteswitch.protocol.file_notes import FileChange
+from siteswitch.protocol.messages.parcels import Keep
+from siteswitch.protocol.operations import Switch
+from siteswitch_lab.simulation import layout
+from siteswitch_lab.simulation.layout import ALL, Layout
+
+DEFAULTS = Layout(carry_bytes=ALL)
+
+
+async def move_with_a_large_page(how, scene):
+    scene.stall()
+    page = await scene.put(PAGE, padding=1_100_000)
+    assert page.carried
+    if how == "switch":
+        await asyncio.sleep(3)
+        assert await scene.shown(PAGE) == page.version
+        assert (await scene.operator.order(Switch("west"))).outcome == "done"
+    else:
+        async with scene.failed_over():
+            assert (await scene.shown(PAGE), scene.findings()) == (page.version, [])
+
+
+@pytest.mark.parametrize("how", ["switch", "failover"])
+def test_a_body_that_is_copied_in_pieces_comes_whole_from_its_parcel(how):
+    assert offences(partial(move_with_a_large_page, how), Layout(carry_bytes=2 << 20)) == []
+
+
+async def put_over_a_carried_file_with_a_late_parcel(scene):
+    async def never_arrive(node, message, real):
+        await asyncio.sleep(3)
+        raise Unreachable
+
+    scene.world.kill("west-auditor-0")
+    scene.ending.callback(scene.world.start, "west-auditor-0")
+    scene.stall()
+    first = await scene.put()
+    scene.intercept(Keep, never_arrive)
+    second = await scene.put()
+    assert (first.carried, second.outcome, second.carried) == (True, "acknowledged", False)
+    async with scene.failed_over():
+        assert await scene.shown() == first.version
+
+
+def test_a_late_parcel_does_not_hide_the_carried_one_beneath_it():
+    assert offences(put_over_a_carried_file_with_a_late_parcel, DEFAULTS) == []
+
+
+async def put_slowly_past_full_keepers(scene):
+    async def refuse(node, message, real):
+        return []
+
+    world = scene.world
+    scene.intercept(Keep, refuse)
+    for _ in range(3):
+        putting = world.services["east-web-0"].put(*FILE, body=Payload(layout.render(b"")))
+        assert (await world.ask("east-web-0", putting, 5)).bare
+        await asyncio.sleep(1.5)
+    await scene.put(deleted=True)  # The checker knows only the clients' writes.
+
+
+def test_every_put_that_the_keepers_refuse_is_marked_bare():
+    assert offences(put_slowly_past_full_keepers, DEFAULTS) == []
+
+
+async def lose_the_site_after_storing(how, scene):
+    world, body = scene.world, Payload(layout.render(b""))
+    east, west = (world.services[f"{site}-web-0"] for site in ("east", "west"))
+    scene.stall()
+    if how == "replaced":
+        storing = east.absence.changes.carry_out(FILE, FileChange(0), body)
+    else:
+        first = await world.ask("east-web-0", east.put(*FILE, body=body), 5)
+        storing = east.absence.store_again(FILE, first.version, body)
+    await world.ask("east-web-0", storing, 5)
+    async with scene.failed_over():
+        assert scene.findings() == []
+        assert (await world.ask("west-web-0", west.get(*FILE), 5)).body.read() == body.read()
+        await scene.put(site="west", deleted=True)  # The checker knows only the clients' writes.
+
+
+@pytest.mark.parametrize("how", ["replaced", "stored again"])
+def test_a_small_file_that_the_guard_writes_for_an_application_is_carried(how):
+    assert offences(partial(lose_the_site_after_storing, how), DEFAULTS) == []
