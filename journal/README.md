@@ -5,7 +5,8 @@ Pages speak of the code as it was then, and the [manual](../README.md#manual) of
 [glossary](../docs/concepts.md#glossary) has the terms. The folders hold the scripts and patches behind the figures.
 
 To see why the system has its shape, read the first four. [bugs/](bugs/) has one page for each bug that the checks since 0.4.0 found: who found it,
-how it showed, its cause, the fix, its cost and its test. Those checks numbered theirs K1 to K117, the console's C1 to C12, and failed runs L1 to L6.
+how it showed, its cause, the fix, its cost and its test. Those checks numbered theirs K1 to K217, the console's C1 to C12, and failed runs L1 to L6.
+[unfinished/](unfinished/README.md) has fixes that were begun, and [a check of Django](check-of-django.md) five faults with no number.
 
 ## The protocol
 

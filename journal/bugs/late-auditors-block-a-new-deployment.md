@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_a_new_deployment_writes_though_its_auditors_start_late`.
+**Test.** None yet. The case that showed it holds on a lab.

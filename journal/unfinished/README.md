@@ -1,0 +1,24 @@
+# Fixes that were begun after 0.6.0, and not finished
+
+- [give-up-dialog.patch](give-up-dialog.patch) mends K214 and K217, and has expected failures for K211 and K216. Its own tests pass. The whole suite and mypy have not run on it, and the command's prompt lacks its check.
+- [access.patch](access.patch) is an untested draft for K151, K152, K154 to K156, K159 to K161 and K167. The guard's calls need a proof, the fence's state moves from settings into a table, and the installer revokes all but a list of rights. Its schema does not install, since `rewrites.sql` calls `expect_owner` before it is defined. It changes two existing tests, which need an independent check.
+
+## Untried designs
+
+- K153: use a user type's I/O functions, never its casts. Place tables that reach the owner's code as the owner, in a security-restricted
+  operation (REFRESH of a transient materialized view). Also: `rewrite`, `is_same_value`, and constants folded in index expressions.
+- K162: the harness grants itself what it lacks, as a member of the owner.
+- K172, K173: carry the writer's settings in the revision, and refuse at the writer a value that does not read back.
+- K163: subtract `leave_out` in adoption/checks.py:29. `Layout.forgotten` and the stored `patterns` need it too, or the left-out table then refuses every switch.
+- K166: `released` keeps only the kind. Record the released relation too, so that a new table of that name is not excused.
+- K169: `pass_number` calls `nextval` in the client's session, from `vet_commit` and from `capture`'s BEFORE trigger. A bare `setval` is no cure, since it can undo another session's `nextval`.
+- K176: `Requests._refuse` clears only `completion`; an extended query's CommandComplete is in `Backend._held`. `_route_unasked` releases both at any notice.
+- K174: build the view `foreign_keys` from `conpfeqop`, with schema-qualified operators.
+- K130: the guard takes `first_try`. The S3 gateway has yet to pass it botocore's attempt number.
+
+## What the fixes so far leave of their kinds
+
+- A put whose parcel is late is marked neither carried nor bare. Repairs, resolutions and copies from an adopted bucket go bare. The repair, the scrubber and the full copy read no parcels.
+- An application's own pool may read from a deposed primary. A SQL `DELETE` of a row that only a fenced site has leaves no tombstone.
+- A successor does not go on with `--accept-backup`. A restore of a dump without the harness's schema passes for a migration if it breaks off before it drops a table.
+- K198's fix has no test. The expected failures of `test_lost_keys.py` do not check the simulator's other rules.
