@@ -144,6 +144,33 @@ async def test_an_error_at_the_commit_takes_the_place_of_success(gateway):
         assert (errors([error]), ready[5:]) == (["ERROR 23505"], b"I")
 
 
+@pytest.mark.parametrize("after", [(), (wire.close_portal(b""),)])
+@pytest.mark.parametrize("rows", [1, 20_000])
+async def test_a_refusal_takes_the_place_of_an_extended_querys_success(gateway, rows, after):
+    sql = b"INSERT INTO t SELECT 13 FROM generate_series(1, %d) RETURNING n" % rows
+    async with connect(gateway.port) as raw:
+        raw.send(wire.parse(b"", sql), wire.bind(b"", b""), wire.execute(b""), *after, SYNC)
+        replies = await raw.until()
+    assert bytes(reply[0] for reply in replies) == b"12" + b"D" * rows + b"EZ"
+    assert errors(replies) == ["ERROR 40001"]
+
+
+@pytest.mark.parametrize("with_sync", [True, False])
+async def test_a_kept_commit_is_not_refused_by_the_end_of_its_session(server_lab, gateway, with_sync):
+    async def end_session():
+        await admin.execute("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'raw'")
+        await until(lambda: connection.session.channel.server_gone)
+
+    admin = await asyncpg.connect(server_lab.url)
+    async with connect(gateway.port) as raw:
+        await raw.ask(b"BEGIN; INSERT INTO t VALUES (1)")
+        [connection], gateway.after_commit = gateway.listener.connections, end_session
+        raw.send(wire.parse(b"", b"COMMIT"), wire.bind(b"", b""), wire.execute(b""), *[SYNC] * with_sync)
+        replies = await raw.until()
+    await admin.close()
+    assert (replies[2][5:], errors(replies)) == (b"COMMIT\0", [] if with_sync else ["FATAL 08007"])
+
+
 async def test_an_unknown_outcome_closes_the_connection(gateway):
     async def fail():
         raise OutcomeUnknown("Who knows.")

@@ -117,6 +117,17 @@ def gist(replies):
     return seen
 
 
+def retracted(direct, through):
+    """The server's replies, less each success in whose place the gateway has put the refusal of the commit."""
+    kept, refusal, closed = list(direct), (b"ERROR", b"40001", None), (b"3\0\0\0\4", 5)
+    for at, reply in enumerate(through):
+        if reply == refusal and refusal in kept[at:] and kept[at][0][0] in b"Cs":
+            end = kept.index(refusal, at)
+            if all(between == closed for between in kept[at + 1 : end]):
+                del kept[at:end]
+    return kept
+
+
 async def talk(port, batches, rng):
     ending = [wire.query(b"ROLLBACK"), wire.query(b"TABLE t ORDER BY 1, 2"), wire.message(wire.TERMINATE)]
     data = b"".join(message for batch in [*batches, ending] for message in batch)
@@ -131,6 +142,7 @@ async def talk(port, batches, rng):
 async def test_random_conversations(server_lab, gateway):
     async def differ(batches):
         direct, through = [await talk(port, batches, rng) for port in (server_lab.port, gateway.port)]
+        direct = retracted(direct, through)
         return direct != through and (direct, through)
 
     for seed in range(SEEDS):

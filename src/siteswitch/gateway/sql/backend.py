@@ -34,6 +34,9 @@ _LAST_REPLIES = {
     wire.CALL: b"Z",
 }
 _FLUSH = wire.message(wire.FLUSH)
+_SUCCESSES = b"Cs"
+"""CommandComplete and PortalSuspended."""
+_CUT_SHORT = wire.Fatal("08007", "The session ended after a commit, and before its answer was complete.").reply
 
 
 class Backend:
@@ -55,6 +58,8 @@ class Backend:
         """The error with which the server has ended the connection."""
         self.completion = b""
         """The CommandComplete that is kept back."""
+        self.committed = False
+        """The guard has committed since the client was last told that the session is ready."""
         self.offset = 0
         """The characters of the client's query that come before the part which is running."""
         self._greeted = False
@@ -77,11 +82,31 @@ class Backend:
             self.to_server.append(_FLUSH)
 
     def tell(self, reply: bytes) -> None:
-        """Like the server, the gateway gathers replies until the client needs them, or they are many."""
+        """Like the server, the gateway gathers replies until the client needs them, or they are many.
+
+        A statement's success outlasts the notices of its commit here, so that it can still be retracted.
+        """
+        if reply[0] in _SUCCESSES and self._held_bytes > PIECE_BYTES // 2:
+            self.release()
         self._held.append(reply)
         self._held_bytes += len(reply)
-        if self._held_bytes > PIECE_BYTES and reply[0] != wire.COMPLETE:
+        if self._held_bytes > PIECE_BYTES and reply[0] != wire.NOTICE:
             self.release()
+
+    def retract(self) -> None:
+        """Makes the last statement the one that fails, since some drivers take its success for that of its commit.
+
+        A Close that followed it then passes for skipped, which is harmless. Any other request has had an effect.
+        """
+        if self.completion:
+            self.completion = b""
+            return
+        for at in reversed(range(len(self._held))):
+            if self._held[at][0] in _SUCCESSES:
+                self._held[at:] = [reply for reply in self._held[at:] if reply[0] in b"ASN"]
+                return
+            if self._held[at][0] not in b"ASN3":
+                return
 
     def release(self) -> None:
         self.to_client += self._held
@@ -93,15 +118,18 @@ class Backend:
             self.completion = b""
 
     def tell_ready(self) -> None:
-        self.failed, self.offset = False, 0
+        self.failed, self.committed, self.offset = False, False, 0
         self.complete()
         self._held.append(b"Z\0\0\0\5E" if self.aborted else b"Z\0\0\0\5T" if self.in_block else b"Z\0\0\0\5I")
         self.release()
 
     def end(self, reply: bytes) -> None:
-        """What is held is dropped: it may tell of a statement whose transaction will never commit."""
+        """What is held is dropped: it may tell of a statement whose transaction will never commit.
+
+        Drivers raise any error that precedes ReadyForQuery, so after a commit none may read as a rollback.
+        """
         if reply and not self._streaming:
-            self.to_client.append(reply)
+            self.to_client.append(_CUT_SHORT if self.committed else reply)
 
     def receive(self, data: bytes) -> None:
         if self._streaming:

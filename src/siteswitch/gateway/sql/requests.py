@@ -138,9 +138,12 @@ class Requests:
                 backend.in_block = self._executed = False
 
     async def _sync(self) -> None:
-        if self._backend.in_block or not self._executed or await self._guard(_OWN_COMMIT, implicit=True) is None:
+        backend = self._backend
+        if backend.committed and not (self._begun or backend.skipping):
+            return self._ready()  # The commit had a Sync of its own, and its success must not depend on another.
+        if backend.in_block or not self._executed or await self._guard(_OWN_COMMIT, implicit=True) is None:
             await self._end_unguarded([SYNC])
-        self._ready()
+        return self._ready()
 
     async def _run_to_ready(self, request: bytes) -> None:
         """A simple query or a function call."""
@@ -248,10 +251,13 @@ class Requests:
             await self._host.commit(transaction)
         except (Refused, ServerError) as error:
             await transaction.roll_back()
+            if implicit:
+                backend.retract()
             self._refuse(error.reply if isinstance(error, ServerError) else wire.error(self._code(error), str(error)))
             return False
         finally:
             self._channel.committing = False
+        backend.committed = True
         return True
 
     def _refuse(self, reply: bytes) -> None:
