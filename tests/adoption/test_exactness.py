@@ -89,8 +89,9 @@ async def test_a_new_table_that_was_not_adopted_refuses_a_switch(app):
     app.switch()
     assert await app.rows(app.writer, "TABLE app_new") == [(1,)]
     app.must("adopt", "--remove", "app_new")
-    app.switch()
+    assert "Nothing protects app_new" in refusal(app)
     await app.everywhere("DROP TABLE app_new")
+    app.switch()
 
 
 async def test_a_row_that_is_inserted_again_takes_its_new_identity_along(app):

@@ -3,7 +3,7 @@
 from functools import partial
 
 from siteswitch.adoption.job import Job, Refusal, patiently
-from siteswitch.protocol.layouts import Adopted, Table, differences, obstacles
+from siteswitch.protocol.layouts import Adopted, Table, differences, is_left_out, obstacles
 from siteswitch.protocol.transactions import TABLE, table_of
 
 
@@ -14,7 +14,7 @@ def _was_receiving(standby: Adopted) -> bool:
 
 async def chosen_tables(job: Job, *, both: bool, adding_keys: bool = False) -> dict[str, dict[str, Table]]:
     """By site, and then by name. Tables that were adopted before stay chosen."""
-    site, patterns = job.site, job.site.config.adopt.tables
+    site, patterns = job.site, job.site.config.adopt.patterns
     layouts = {
         name: await patiently(at.layout) for name, at in reversed(job.sites.items()) if both or name == site.name
     }
@@ -23,7 +23,7 @@ async def chosen_tables(job: Job, *, both: bool, adding_keys: bool = False) -> d
     ours, theirs = layouts[site.name], layouts[site.peer_name].adopted if site.peer_name in layouts else {}
     problems = [
         f"No table at {site.name} matches `{pattern}`. Correct `adopt.tables`."
-        for pattern in patterns
+        for pattern in site.config.adopt.tables
         if not ours.matching([pattern])
     ]
     names = ours.matching(patterns)
@@ -42,6 +42,8 @@ async def chosen_tables(job: Job, *, both: bool, adding_keys: bool = False) -> d
             else:
                 problems.append(f"{name} was dropped, renamed or half removed. Run `adopt --remove {name}`.")
     for name in sorted(names):
+        if is_left_out(name, patterns):
+            problems.append(f"{name} is in `adopt.leave_out`. Take it out of there, or run `adopt --remove {name}`.")
         if (left := theirs.get(TABLE + name)) and left.oid is None and left.whole and TABLE + name not in ours.adopted:
             problems.append(f"{name} is half removed at {site.peer_name}. Run `adopt --remove {name}`.")
         problems += [*obstacles(ours.tables[name], names, ours.released), *differences(name, layouts)]

@@ -55,5 +55,8 @@ async def _forget(job: Job, at: Tables, kinds: list[str]) -> None:
         after = ""
         while after := await patiently(partial(at.call, "forget_page", kind, after, _PAGE)):
             job.progress(f"Forgetting the revisions of {table_of(kind)}")
+    if await at.installed():
+        remains = any(kind.startswith(TABLE) for kind in await at.adopted())
+        await patiently(partial(at.set_patterns, job.site.config.adopt.patterns if remains else []))
     if not await at.adopted():
         await patiently(at.uninstall)

@@ -110,7 +110,7 @@ async def adopt(job: Job, plan: Plan) -> None:
     writer, standby, chosen = job.site.name, job.site.peer_name, plan.chosen
     for site, tables in job.sites.items():
         await patiently(tables.install)
-        await patiently(partial(tables.set_patterns, job.site.config.adopt.tables))
+        await patiently(partial(tables.set_patterns, job.site.config.adopt.patterns))
         for name, table in chosen[site].items():
             await _take(job, site, table, enforce=True, source=site == writer and name in plan.from_writer)
         await patiently(tables.drop_drafts)

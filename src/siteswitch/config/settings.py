@@ -229,6 +229,11 @@ class Adopt(Section, frozen=True):
     leave_out: list[str] = field(default_factory=list)
     """Names or patterns of the tables that each site keeps for itself. Any other that is not adopted is a problem."""
 
+    @property
+    def patterns(self) -> list[str]:
+        """Both lists in one, as `protocol.layouts` reads them and the databases keep them."""
+        return [*self.tables, *(f"!{pattern}" for pattern in self.leave_out)]
+
 
 class Gateway(Section, frozen=True):
     access_key: Secret | None = None

@@ -16,6 +16,17 @@ ADDED_KEY = "siteswitch_id"
 _KEYLESS = "has no primary key"
 
 
+def is_left_out(name: str, patterns: Collection[str]) -> bool:
+    """A pattern that begins with `!` leaves a table out, unless a narrower one names it, as `shop_*` beside `!*`."""
+    taking = [one for one in patterns if fnmatchcase(name, one)]
+    leaving = [one[1:] for one in patterns if one.startswith("!") and fnmatchcase(name, one[1:])]
+    return any(not any(fnmatchcase(one, out) and not fnmatchcase(out, one) for one in taking) for out in leaving)
+
+
+def is_wanted(name: str, patterns: Collection[str]) -> bool:
+    return any(fnmatchcase(name, pattern) for pattern in patterns) and not is_left_out(name, patterns)
+
+
 class Table(Struct, frozen=True):
     name: str
     oid: int
@@ -69,11 +80,15 @@ class Layout(Struct):
         return {table_of(kind) for kind, one in self.adopted.items() if one.enforced and kind.startswith(TABLE)}
 
     def matching(self, patterns: Collection[str]) -> set[str]:
-        return {name for name in self.tables if any(fnmatchcase(name, pattern) for pattern in patterns)}
+        return {name for name in self.tables if is_wanted(name, patterns)}
 
     def forgotten(self, patterns: Collection[str]) -> set[str]:
-        """The tables that were meant to be adopted, and are not."""
-        return self.matching([*patterns, *self.patterns]) - self.protected - self.released
+        """The tables that were meant to be adopted, and are not, by these patterns or those of the last `adopt`.
+
+        One that was let go counts for as long as it is named, since a migration may be about to put it back.
+        """
+        earlier = {name for name in self.matching(self.patterns) if not is_left_out(name, patterns)}
+        return (self.matching(patterns) | earlier) - self.protected
 
     def moved(self) -> list[str]:
         """The adopted tables that were dropped, renamed or made anew."""
@@ -115,7 +130,6 @@ def divergences(layouts: Mapping[str, Layout], patterns: Sequence[str], leaving:
         return found
     protected = set().union(*(layout.protected for layout in layouts.values()))
     released = set().union(*(layout.released for layout in layouts.values()))
-    wanted = {*patterns, *(pattern for layout in layouts.values() for pattern in layout.patterns)}
     found += [problem for name in sorted(protected) for problem in differences(name, layouts)]
     for site, layout in layouts.items():
         moved = layout.moved()
@@ -132,6 +146,6 @@ def divergences(layouts: Mapping[str, Layout], patterns: Sequence[str], leaving:
             found.append(f"At {site}, nothing protects {', '.join(sorted(bare))}. Run `adopt`.")
         for name in sorted(layout.protected & layout.tables.keys()):
             found += obstacles(layout.tables[name], protected, released)
-    if bare := set().union(*(layout.forgotten(wanted) for layout in layouts.values())) - protected - released:
+    if bare := set().union(*(layout.forgotten(patterns) for layout in layouts.values())) - protected:
         found.append(f"Nothing protects {', '.join(sorted(bare))} yet. Run `adopt`, or correct `adopt.tables` first.")
     return list(dict.fromkeys(found))

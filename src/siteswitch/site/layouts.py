@@ -22,7 +22,7 @@ async def has_adopted(site: Site) -> bool:
 
 async def table_divergences(site: Site, leaving: str = "") -> list[str]:
     """Sentences, each with its fix, for a site that `has_adopted`. It raises if either site cannot say."""
-    tables, patterns = site.stores.tables(), site.config.adopt.tables
+    tables, patterns = site.stores.tables(), site.config.adopt.patterns
     assert tables
     layouts = await together([tables.layout(), _layout_of_peer(site)])
     return divergences(dict(sorted(zip((site.name, site.peer_name), layouts, strict=True))), patterns, leaving)

@@ -121,9 +121,9 @@ async def _check_tables(site: Site, operation: str) -> str:
             for key, (version, problem) in (await tables.unplaced()).items()
         ]
     )
-    unfinished, patterns = (await tables.standing()).unfinished, site.config.adopt.tables
-    if not unfinished and (patterns or await tables.installed()):
-        forgotten = sorted((await tables.layout()).forgotten(patterns))
+    unfinished, adopt = (await tables.standing()).unfinished, site.config.adopt
+    if not unfinished and (adopt.tables or await tables.installed()):
+        forgotten = sorted((await tables.layout()).forgotten(adopt.patterns))
         unfinished = f"`adopt` was never run for {', '.join(forgotten)}" if forgotten else ""
     doubts = [f"{site.name} may lack older data, since {unfinished}"] if unfinished else []
     if changed := sorted(map(table_of, site.journal.state.adoptions.changed.keys() | await tables.changed())):

@@ -1,0 +1,43 @@
+"""What `tables = ["*"]` takes, and what a switch may leave behind."""
+
+import asyncio
+
+import pytest
+
+from siteswitch.config.settings import Adopt
+from siteswitch.protocol.layouts import is_wanted
+
+
+@pytest.fixture(scope="module")
+def shop(app):
+    asyncio.run(app.everywhere("CREATE TABLE orders (id int PRIMARY KEY); CREATE TABLE log (id int PRIMARY KEY)"))
+    asyncio.run(app.sql("west", "INSERT INTO log VALUES (1)"))
+    app.configure('\n[adopt]\ntables = ["*"]\nleave_out = ["log"]\n')
+    app.must("adopt", "--overwrite-standby")
+    return app
+
+
+@pytest.mark.parametrize(
+    ("tables", "leave_out", "wanted"),
+    [("*", "shop_log", False), ("shop_*", "*", True), ("shop_*", "*_log", False), ("shop_log", "shop_log", False)],
+)
+def test_a_table_that_both_lists_match_is_taken_only_by_a_narrower_pattern(tables, leave_out, wanted):
+    assert is_wanted("shop_log", Adopt(tables=[tables], leave_out=[leave_out]).patterns) is wanted
+
+
+async def test_each_site_keeps_its_rows_of_a_table_that_is_left_out(shop):
+    await shop.sql("west", "INSERT INTO log VALUES (2)")
+    shop.switch()
+    assert await shop.rows("west", "TABLE log") == [(1,), (2,)]
+
+
+async def test_a_rebuilt_table_refuses_a_switch_until_it_is_adopted_again(shop):
+    await shop.everywhere("CREATE TABLE items (id int PRIMARY KEY)")
+    shop.must("adopt")
+    shop.must("adopt", "--remove", "items")
+    await shop.everywhere("DROP TABLE items; CREATE TABLE items (id bigint PRIMARY KEY)")
+    await shop.sql(shop.writer, "INSERT INTO items VALUES (1)")
+    assert "Nothing protects items" in shop.must_refuse("switch", "--to", shop.standby)
+    shop.must("adopt")
+    shop.switch()
+    assert await shop.rows(shop.writer, "TABLE items") == [(1,)]
