@@ -10,11 +10,12 @@ import os
 import random
 import runpy
 import subprocess
+import threading
 import zlib
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
-from urllib.parse import urlsplit
+from urllib.parse import parse_qsl, urlsplit
 
 import boto3
 import pytest
@@ -258,6 +259,111 @@ def test_an_upload_takes_effect_once_and_only_with_the_right_parts(media):
     assert complete(parts[1:]) == "NoSuchUpload"
 
 
+def crc32(data):
+    return base64.b64encode(zlib.crc32(data).to_bytes(4)).decode()
+
+
+def begin_upload(bucket, name, bodies, **options):
+    """Returns what completes it."""
+    upload = {"UploadId": bucket.create_multipart_upload(name, **options)["UploadId"]}
+    parts = [
+        {"PartNumber": number, "ETag": bucket.upload_part(name, PartNumber=number, Body=body, **upload)["ETag"]}
+        for number, body in enumerate(bodies, 1)
+    ]
+    return upload | {"MultipartUpload": {"Parts": parts}}
+
+
+@pytest.mark.parametrize("rival", ["put", "delete"])
+def test_a_copy_onto_itself_undoes_no_racing_change(media, rival):
+    copy = {"CopySource": "media/raced", "MetadataDirective": "REPLACE", "Metadata": {"seen": "yes"}}
+    for _ in range(6):
+        media.put_object("raced", Body=LARGE[: 2 * BLOCK_BYTES])
+        with ThreadPoolExecutor() as threads:
+            copying = threads.submit(code_of, media.copy_object, "raced", **copy)
+            media.put_object("raced", Body=b"new") if rival == "put" else media.delete_object("raced")
+        assert copying.result() in ((None,) if rival == "put" else (None, "NoSuchKey"))
+        left = code_of(media.read, "raced") or media.read("raced")[:9]
+        assert left == (b"new" if rival == "put" else "NoSuchKey")
+
+
+def test_an_abort_and_a_completion_exclude_each_other(media):
+    sent, completer = threading.Event(), through_gateway(media.lab, "east")
+    completer.client.meta.events.register("before-send.s3", lambda **_: sent.set())
+    for _ in range(3):
+        sent.clear()
+        media.put_object("contested", Body=b"old")
+        upload = begin_upload(media, "contested", [LARGE])
+        with ThreadPoolExecutor() as threads:
+            completing = threads.submit(code_of, completer.complete_multipart_upload, "contested", **upload)
+            sent.wait()
+            media.head_object("old/small")
+            aborted = code_of(media.abort_multipart_upload, "contested", UploadId=upload["UploadId"])
+        ends = aborted, completing.result(), media.head_object("contested")["ContentLength"]
+        assert ends in [(None, "NoSuchUpload", 3), ("NoSuchUpload", None, len(LARGE))]
+
+
+def test_a_resent_copy_tells_of_the_bytes_that_it_stored(app, media):
+    def copy(attempt):
+        url, headers = f"{media.url}/media/moved%20to", {"x-amz-copy-source": "media/mover"}
+        headers |= {"amz-sdk-invocation-id": "a move", "amz-sdk-request": f"attempt={attempt}; max=5"}
+        return send(app.lab, "PUT", url, sign(app.lab, "PUT", url, "UNSIGNED-PAYLOAD", headers)[0])
+
+    etag = media.put_object("mover", Body=b"first")["ETag"]
+    assert etag.encode() in (first := copy(1))[1]
+    media.put_object("mover", Body=b"second")
+    assert copy(2) == first
+    media.delete_object("mover")
+    assert (copy(3), media.read("moved to")) == (first, b"first")
+
+
+def test_a_resent_completion_is_answered_by_a_gateway_that_never_had_the_upload(app, media):
+    upload = begin_upload(media, "completed", [b"completed"])
+    first = media.complete_multipart_upload("completed", **upload)
+    assert first["Location"] == f"{media.url}/media/completed"
+    app.switch()
+    try:
+        again = through_gateway(app.lab, "west").complete_multipart_upload
+        assert again("completed", **upload)["ETag"] == first["ETag"]
+        upload["MultipartUpload"]["Parts"][0]["ETag"] = 32 * "0"
+        assert code_of(again, "completed", **upload) == "NoSuchUpload"
+    finally:
+        app.switch()
+
+
+@pytest.mark.parametrize("type_", ["FULL_OBJECT", "COMPOSITE"])
+def test_a_completion_matches_every_checksum_that_it_gives(media, type_):
+    def complete(parts, **whole):
+        impatient = through_gateway(media.lab, "east", tries=1).complete_multipart_upload
+        order = upload | whole | {"MultipartUpload": {"Parts": parts}}
+        answer = lambda: (code := code_of(impatient, type_, **order)) != "ServiceUnavailable" and [code]  # noqa: E731
+        return wait_for(media.lab.folder, "an answer", answer)[0]
+
+    upload = begin_upload(media, type_, [b"one", b"two"], ChecksumAlgorithm="CRC32", ChecksumType=type_)
+    one, two = upload["MultipartUpload"]["Parts"]
+    of_parts = crc32(base64.b64decode(crc32(b"one")) + base64.b64decode(crc32(b"two"))) + "-2"
+    right = crc32(b"onetwo") if type_ == "FULL_OBJECT" else of_parts
+    assert complete([one], ChecksumCRC32=right) == "BadDigest"
+    assert complete([one, two | {"ChecksumCRC32": crc32(b"other")}]) == "BadDigest"
+    assert code_of(media.read, type_) == "NoSuchKey"
+    assert complete([one, two | {"ChecksumCRC32": crc32(b"two")}], ChecksumCRC32=right) is None
+    assert (media.read(type_, PartNumber=1), media.head_object(type_, PartNumber=1)["PartsCount"]) == (b"onetwo", 1)
+    assert code_of(media.read, type_, PartNumber=2) == "InvalidPartNumber"
+
+
+def test_a_put_of_a_range_changes_nothing(app, media):
+    url = f"{media.url}/media/old/small"
+    headers, _ = sign(app.lab, "PUT", url, "UNSIGNED-PAYLOAD", {"Content-Range": "bytes 3-6/7"})
+    assert (send(app.lab, "PUT", url, headers, b"tail")[0], media.read("old/small")) == (501, b"old")
+
+
+def test_a_presigned_signature_is_refused_in_a_header(app, media):
+    url = through_gateway(app.lab, "east", signature_version="s3v4").presign("get_object", "old/small", seconds=0)
+    given = dict(parse_qsl(urlsplit(url).query))
+    proof = ", ".join(f"{name}={given[f'X-Amz-{name}']}" for name in ("Credential", "SignedHeaders", "Signature"))
+    headers = {"Authorization": f"AWS4-HMAC-SHA256 {proof}", "x-amz-content-sha256": "UNSIGNED-PAYLOAD"}
+    assert send(app.lab, "GET", url.partition("&X-Amz-Signature")[0], headers)[0] == 403
+
+
 def test_a_range_reads_only_its_blocks_and_a_bad_block_is_never_sent(app, media):
     body = LARGE[: 3 * BLOCK_BYTES]
     app.lab.stall("blobs")
@@ -405,6 +511,27 @@ def test_a_lost_file_is_unavailable_and_so_is_a_listing_that_would_omit_it(app, 
         files = {name: bucket.read(name) for name in bucket.names(Prefix="moved/")[0]}
         assert files == {"moved/lost": b"lost", "moved/new": b"new", "moved/parted": LARGE}
     assert "ContentEncoding" not in media.head_object("moved/new")
+
+
+def test_first_tries_change_files_after_an_incomplete_failover(app, media):
+    app.lab.kill("witness")
+    down = ("--confirm-down", "east", "--confirm-down", "witness", "--accept-missed-deletes")
+    app.lab.kill("east")
+    assert app.lab.run("failover", "--to", "west", "--via", "west", *down)[1]["writer"] == "west"
+    app.writer, west = "west", through_gateway(app.lab, "west")
+    app.lab.start("witness")
+    try:
+        wait_for(app.lab.folder, "a delete", lambda: not code_of(west.delete_object, "sitemap"))
+        for body in (b"first", b"second"):
+            west.put_object("sitemap", Body=body)
+        west.copy_object("sitemap", CopySource="media/old/small")
+        west.complete_multipart_upload("sitemap", **begin_upload(west, "sitemap", [b"last"]))
+    finally:
+        app.lab.heal()
+        app.lab.start("east")
+        app.rejoin()
+        app.switch()
+    assert media.read("sitemap") == b"last"
 
 
 def test_a_file_goes_back_to_the_old_bucket_with_its_headers(app, media):

@@ -142,6 +142,13 @@ class Files:
             if len(self._learned) > _LEARNED_FILES:
                 del self._learned[next(iter(self._learned))]
 
+    async def description_at(self, key: Key, version: Version) -> Description | None:
+        """None if that version cannot be read any more."""
+        with suppress(StoreError):
+            for revision in await self._stores.revisions([(key, version)]):
+                return described(revision.data, (revision.body or _EMPTY).digest)
+        return None
+
     async def page(self, kind: str, prefix: str, delimiter: str, after: str, most: int) -> Page:
         """The names that begin with `prefix`. Those that go on to a `delimiter` are given as one folder."""
         start = max(_past(after, prefix, delimiter), _before(prefix))

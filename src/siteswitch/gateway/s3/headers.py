@@ -5,8 +5,9 @@ from collections.abc import Mapping
 from email.utils import formatdate, mktime_tz, parsedate_tz
 
 from siteswitch.gateway.s3.calls import Call
-from siteswitch.gateway.s3.documents import Error, unsupported
-from siteswitch.gateway.s3.intake import CHECKSUMS
+from siteswitch.gateway.s3.checksums import ALGORITHM, ALGORITHMS, CHECKSUMS, OF_THE_BYTES, OF_THE_PARTS, TYPE
+from siteswitch.gateway.s3.documents import Error, number, unsupported
+from siteswitch.gateway.s3.uploads import PART_NUMBERS
 from siteswitch.guard.files import File
 from siteswitch.stores.adopted_bucket import METADATA, STORED_HEADERS
 
@@ -16,7 +17,7 @@ _STORED_BYTES = 8 << 10
 _RANGE = re.compile(r"bytes=([0-9]{0,18})-([0-9]{0,19})")
 _CONDITIONS = ("if-match", "if-none-match", "if-modified-since", "if-unmodified-since")
 _SIGNING = "algorithm credential date expires signedheaders signature security-token content-sha256"
-_OTHERS = "decoded-content-length sdk-checksum-algorithm checksum-algorithm checksum-mode checksum-type copy-source"
+_OTHERS = "decoded-content-length sdk-checksum-algorithm checksum-mode copy-source"
 _KNOWN = {f"x-amz-{name}" for name in f"{_SIGNING} {_OTHERS} mp-object-size user-agent api-version te".split()}
 _KNOWN |= {*CHECKSUMS, *(OF_THE_SOURCE + name for name in ("range", *_CONDITIONS))}
 _KNOWN_VALUES = {
@@ -25,11 +26,15 @@ _KNOWN_VALUES = {
     "x-amz-metadata-directive": ("COPY", "REPLACE"),
     "x-amz-tagging-directive": ("COPY", "REPLACE"),
     "x-amz-trailer": tuple(CHECKSUMS),
+    ALGORITHM: (*ALGORITHMS, *map(str.lower, ALGORITHMS)),
+    TYPE: (OF_THE_BYTES, OF_THE_PARTS),
 }
 
 
 def expect_supported(call: Call) -> None:
     """A client that asks for encryption, a lock or public access must not believe that it has got it."""
+    if "content-range" in call.headers:
+        raise unsupported("Content-Range, which would write a part of a file")
     for name, value in call.headers.items():
         is_known = name in _KNOWN or name.startswith(METADATA) or value in _KNOWN_VALUES.get(name, ())
         if name.startswith("x-amz-") and value and not is_known:
@@ -51,6 +56,7 @@ def to_send(call: Call, file: File) -> dict[str, str]:
     stored = file.description.headers
     headers = {"Content-Type": "binary/octet-stream", "Accept-Ranges": "bytes", **_validators(file)}
     headers |= {name if name in STORED_HEADERS else METADATA + name: value for name, value in stored.items()}
+    headers |= {"x-amz-mp-parts-count": "1"} if "partNumber" in call.query else {}
     return headers | {name: call.query[asked] for asked, name in OVERRIDES.items() if asked in call.query}
 
 
@@ -76,6 +82,18 @@ def _is_newer(file: File, date: str) -> bool | None:
     if not (parts := parsedate_tz(date)) or not 1 <= parts[0] <= 9999:
         return None
     return not 0 < file.description.modified <= mktime_tz(parts)
+
+
+def span_asked(call: Call, file: File) -> range | None:
+    """None for the whole file. A stored file is one part, however it was uploaded."""
+    if "partNumber" in call.query:
+        if "range" in call.headers:
+            raise Error(400, "InvalidRequest", "Give either a Range or a partNumber.")
+        if number(call.query["partNumber"], "partNumber", PART_NUMBERS) > 1:
+            raise Error(416, "InvalidPartNumber", "The file is stored as one part.")
+        return range(file.size) or None
+    is_the_same = call.headers.get("if-range") in (None, file.description.etag)
+    return span_of(call.headers.get("range", ""), file.size) if is_the_same else None
 
 
 def span_of(header: str, size: int) -> range | None:

@@ -1,26 +1,18 @@
 """A request's body. It ends without an error only if it is whole, and matches every signature and checksum given."""
 
-import asyncio
-import base64
 import hashlib
 import re
-from collections.abc import AsyncIterator, Callable
-from concurrent.futures import ThreadPoolExecutor
-from functools import partial
-from itertools import product
-from typing import Protocol
+from collections.abc import AsyncIterator
 from xml.etree.ElementTree import Element
 
-import anycrc  # type: ignore[import-untyped]
-
 from siteswitch.gateway.s3.calls import Call
+from siteswitch.gateway.s3.checksums import CHECKSUMS, Hash, expect, text_of
 from siteswitch.gateway.s3.documents import Error, number, parse, unsupported
+from siteswitch.gateway.s3.hashing import watched
 from siteswitch.gateway.s3.signatures import UNSIGNED, Chain
 from siteswitch.guard.http import bodies
 
 _DOCUMENT_BYTES = 2 << 20
-_BATCH_BYTES = 512 << 10
-_HASHERS = ThreadPoolExecutor(8)
 _EMPTY_CRC = "AAAAAA=="
 _LINE_BYTES = 256
 _TRAILER_LINES = 8
@@ -29,37 +21,14 @@ _SIGNED_CHUNKS, _SIGNED_TRAILER = "STREAMING-AWS4-HMAC-SHA256-PAYLOAD", "STREAMI
 _CHUNK = re.compile(r"([0-9a-fA-F]{1,16})(?:;chunk-signature=([0-9a-f]{64}))?")
 
 
-class _Hash(Protocol):
-    def update(self, piece: bytes, /) -> None: ...
-    def digest(self) -> bytes: ...
-
-
-class _Crc:
-    def __init__(self, calculate: Callable[[bytes, int], int], size: int) -> None:
-        self._calculate, self._size, self._value = calculate, size, 0
-
-    def update(self, piece: bytes, /) -> None:
-        self._value = self._calculate(piece, self._value)
-
-    def digest(self) -> bytes:
-        return self._value.to_bytes(self._size)
-
-
-CHECKSUMS: dict[str, Callable[[], _Hash]] = {
-    "x-amz-checksum-crc32": partial(_Crc, anycrc.Model("CRC32").calc, 4),
-    "x-amz-checksum-crc32c": partial(_Crc, anycrc.Model("CRC32-ISCSI").calc, 4),
-    "x-amz-checksum-crc64nvme": partial(_Crc, anycrc.Model("CRC64-NVME").calc, 8),
-    "x-amz-checksum-sha1": hashlib.sha1,
-    "x-amz-checksum-sha256": hashlib.sha256,
-}
-
-
 class Intake:
     def __init__(self, call: Call, chain: Chain | None) -> None:
         self._call, self._chain = call, chain
         self._form = call.headers.get("x-amz-content-sha256", UNSIGNED)
         self._trailers: dict[str, str] = {}
         self.md5 = hashlib.md5(usedforsecurity=False)
+        self.checksums: dict[str, str] = {}
+        """Those that the body has matched."""
 
     def size(self, limit: int = bodies.MAX_BODY_BYTES) -> int:
         name = "x-amz-decoded-content-length" if self._form.startswith("STREAMING") else "content-length"
@@ -67,16 +36,12 @@ class Intake:
             raise Error(411, "MissingContentLength", f"The request needs {name}.")
         return expect_size(number(self._call.headers.get(name, "0"), name, range(10**18)), limit)
 
-    def pieces(self) -> AsyncIterator[bytes]:
-        return self.checksummed(self._whole())
-
     async def document(self, name: str, *, checksummed: bool = True) -> Element:
         self.size(_DOCUMENT_BYTES)
         return parse(b"".join([piece async for piece in (self.pieces() if checksummed else self._whole())]), name)
 
-    async def checksummed(self, pieces: AsyncIterator[bytes]) -> AsyncIterator[bytes]:
-        """The checksums are of the body, or else of the file that the request completes."""
-        call = self._call
+    async def pieces(self) -> AsyncIterator[bytes]:
+        call, pieces = self._call, self._whole()
         # Some SDKs presign the checksum of no bytes, whatever the body will be.
         given = [name for name, value in call.headers.items() if name in call.sent or value != _EMPTY_CRC]
         hashes = {name: CHECKSUMS[name]() for name in (*given, call.sent.get("x-amz-trailer", "")) if name in CHECKSUMS}
@@ -84,6 +49,7 @@ class Intake:
             yield piece
         for name, hash_ in hashes.items():
             self._expect(name, hash_)
+            self.checksums[name] = text_of(hash_)
 
     async def _whole(self) -> AsyncIterator[bytes]:
         left = self.size()
@@ -97,9 +63,8 @@ class Intake:
         if "content-md5" in self._call.sent:
             self._expect("content-md5", self.md5)
 
-    def _expect(self, name: str, hash_: _Hash) -> None:
-        if (self._call.headers.get(name) or self._trailers.get(name)) != base64.b64encode(hash_.digest()).decode():
-            raise Error(400, "BadDigest", f"The bytes do not match their {name}.")
+    def _expect(self, name: str, hash_: Hash) -> None:
+        expect(name, self._call.headers.get(name) or self._trailers.get(name), text_of(hash_))
 
     def _signed(self, raw: AsyncIterator[bytes]) -> AsyncIterator[bytes]:
         if self._form in (_UNSIGNED_CHUNKS, _SIGNED_CHUNKS, _SIGNED_TRAILER) and self._chain:
@@ -164,26 +129,6 @@ class _Lines:
         taken = bytes(memoryview(self._held)[:most])
         del self._held[:most]
         return taken
-
-
-async def watched(pieces: AsyncIterator[bytes], *watchers: Callable[[bytes], None]) -> AsyncIterator[bytes]:
-    """By its end, the watchers have had every piece. They get a large body's in a thread, a batch behind."""
-
-    def show(batch: list[bytes]) -> None:
-        for watch, piece in product(watchers, batch):
-            watch(piece)
-
-    batch, size, showing = list[bytes](), 0, None
-    async for piece in pieces:
-        batch.append(piece)
-        if (size := size + len(piece)) >= _BATCH_BYTES:
-            if showing:
-                await showing
-            batch, size, showing = [], 0, asyncio.get_running_loop().run_in_executor(_HASHERS, show, batch)
-        yield piece
-    if showing:
-        await showing
-    show(batch)
 
 
 def expect_size(size: int, limit: int = bodies.MAX_BODY_BYTES) -> int:

@@ -4,29 +4,34 @@ import asyncio
 import hashlib
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from typing import Any
-from urllib.parse import unquote
+from urllib.parse import quote, unquote
+from weakref import WeakValueDictionary
 
 from aiohttp import web
 
-from siteswitch.gateway.s3 import documents, headers, listings
+from siteswitch.gateway.s3 import checksums, documents, headers, listings, tries
 from siteswitch.gateway.s3.calls import Call, key_in
 from siteswitch.gateway.s3.documents import FAILURES, Error, Fields, number, respond, unsupported
-from siteswitch.gateway.s3.intake import Intake, expect_size, watched
+from siteswitch.gateway.s3.hashing import watched
+from siteswitch.gateway.s3.intake import Intake, expect_size
 from siteswitch.gateway.s3.listings import timestamp
-from siteswitch.gateway.s3.uploads import PART_NUMBERS, Uploads, etag_of
-from siteswitch.guard import Condition, Guard, Key, NotFound
+from siteswitch.gateway.s3.uploads import PART_NUMBERS, Upload, Uploads, etag_of
+from siteswitch.guard import Condition, ConditionFailed, Guard, Key, NotFound, OutcomeUnknown, Overtaken, Refused
 from siteswitch.guard.files import BlockDigests, File, Files, Opened, erase
 from siteswitch.guard.http import bodies
-from siteswitch.protocol.keys import MAX_NAME_BYTES
+from siteswitch.payload import Payload
+from siteswitch.protocol.keys import MAX_NAME_BYTES, Head
 from siteswitch.protocol.objects import Description
+from siteswitch.protocol.versions import Version
 from siteswitch.runtime.retry import repeat
 from siteswitch.runtime.tasks import each
 from siteswitch.site import Site
 
 _ONE_WRITE_BYTES = 64 << 10
 _DELETES_AT_ONCE = 100
+_COPY_TRIES = 10
 _SILENT_S = 5.0
 _SWEEP_S = 60.0
 
@@ -35,6 +40,8 @@ class Operations:
     def __init__(self, site: Site, guard: Guard) -> None:
         self._tasks, self._guard, self._files, self._uploads = site.tasks, guard, Files(site, guard), Uploads()
         self._buckets = sorted(name for name, kind in site.config.kinds.items() if kind.body and not kind.render)
+        self._copies: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
+        """A copy goes on when its client hangs up, so its resend waits for it."""
         site.tasks.spawn(repeat("dropping abandoned uploads", self._uploads.drop_the_abandoned, _SWEEP_S))
 
     def expect_valid(self, key: Key) -> Key:
@@ -60,19 +67,15 @@ class Operations:
         return await listings.list_files(self._files, call)
 
     async def get(self, call: Call, body: Intake) -> web.StreamResponse:
-        asked, is_get = call.headers.get("range", ""), call.request.method == "GET"
-
-        def part_of(file: File) -> range | None:
-            is_the_same = call.headers.get("if-range", file.description.etag) == file.description.etag
-            return headers.span_of(asked, file.size) if is_the_same else None
+        is_get = call.request.method == "GET"
 
         def choose(file: File) -> range:
             headers.expect_conditions(call.headers, file)
-            return part_of(file) or range(file.size) if is_get else range(0)
+            return headers.span_asked(call, file) or range(file.size) if is_get else range(0)
 
         opened = await self._files.open(call.key, choose)
         file, sent = opened.file, headers.to_send(call, opened.file)
-        if part := part_of(file):
+        if part := headers.span_asked(call, file):
             sent["Content-Range"] = f"bytes {part.start}-{part.stop - 1}/{file.size}"
         sent["Content-Length"], status = str(len(part) if part else file.size), 206 if part else 200
         if is_get and len(opened.span) <= _ONE_WRITE_BYTES:
@@ -80,21 +83,57 @@ class Operations:
         return await _stream(call, web.StreamResponse(status=status, headers=sent), opened.content)
 
     async def put(self, call: Call, body: Intake) -> web.StreamResponse:
-        stored, condition = headers.to_store(call), await self._condition(call)
         if "x-amz-copy-source" in call.headers:
-            return await self._at_length(call, "CopyObjectResult", self._copy(call, stored, condition))
+            return await self._at_length(call, "CopyObjectResult", self._copy(call))
+        stored, condition = headers.to_store(call), await self._condition(call)
         if body.size() > bodies.SMALL_BYTES:
             await self._guard.expect_write()
-        description = await self._store(call, body.pieces(), lambda: f'"{body.md5.hexdigest()}"', stored, condition)
-        return web.Response(headers={"ETag": description.etag})
+        payload, description = await _gather(body.pieces(), lambda: f'"{body.md5.hexdigest()}"', stored)
+        once = tries.idempotency_key(call, payload.digest.hex())
+        await self._store(call.key, payload, description, condition, once, tries.is_first(call))
+        return web.Response(headers={"ETag": description.etag, **body.checksums})
 
-    async def _copy(self, call: Call, stored: dict[str, str], condition: Condition | None) -> Fields:
-        source, md5 = await self._source(call, ""), hashlib.md5(usedforsecurity=False)
-        if call.headers.get("x-amz-metadata-directive") != "REPLACE":
-            stored = source.file.description.headers
-        pieces = watched(source.content, md5.update)
-        description = await self._store(call, pieces, lambda: f'"{md5.hexdigest()}"', stored, condition)
-        return {"ETag": description.etag, "LastModified": timestamp(description.modified)}
+    async def _copy(self, call: Call) -> Fields:
+        """The source may change between two tries, so the answer tells of what was stored, not of what was read."""
+        if f"{headers.OF_THE_SOURCE}range" in call.headers:
+            raise Error(400, "InvalidArgument", "Only a part of an upload can be copied from a range.")
+        once = tries.idempotency_key(call, call.headers["x-amz-copy-source"])
+        description: Description | None
+        async with self._copies.setdefault(once, asyncio.Lock()) if once else nullcontext():
+            resent = None if tries.is_first(call) else once
+            try:
+                version, description = await self._copy_newest(call, once)
+            except (Error, Refused):
+                if not (resent and (version := await self._guard.earlier_put(*call.key, resent))):
+                    raise
+            if resent:
+                description = await self._files.description_at(call.key, version)
+        return {"ETag": description.etag, "LastModified": timestamp(description.modified)} if description else {}
+
+    async def _copy_newest(self, call: Call, once: str | None) -> tuple[Version, Description]:
+        for _ in range(_COPY_TRIES):
+            stored, condition = headers.to_store(call), await self._condition(call)
+            source, md5 = await self._source(call, ""), hashlib.md5(usedforsecurity=False)
+            if call.headers.get("x-amz-metadata-directive") != "REPLACE":
+                stored = source.file.description.headers
+            pieces = watched(source.content, md5.update)
+            payload, description = await _gather(pieces, lambda: f'"{md5.hexdigest()}"', stored)  # noqa: B023
+            # A copy onto itself replaces only the version that it read, or it would undo a later put or delete.
+            read = Head(call.key, source.file.version, False, 0, None, ())
+            is_own = self._source_key(call) == call.key and (condition or Condition()).holds(read)
+            condition = Condition(one_of=(read.version,)) if is_own else condition
+            with suppress(ConditionFailed, NotFound) if is_own else nullcontext():
+                version = await self._store(call.key, payload, description, condition, once, tries.is_first(call))
+                return version, description
+        raise Overtaken("The file was replaced each time that it had been read. Try again.")
+
+    def _source_key(self, call: Call) -> Key:
+        if "?" in (source := call.headers["x-amz-copy-source"]):
+            raise unsupported("versions")
+        try:
+            return self.expect_valid(key_in(unquote(source, errors="strict")))
+        except UnicodeError:
+            raise Error(400, "InvalidArgument", "The source's name must be UTF-8.") from None
 
     async def _source(self, call: Call, asked: str) -> Opened:
         def choose(file: File) -> range:
@@ -105,30 +144,23 @@ class Operations:
             expect_size(len(span))
             return span
 
-        if "?" in (source := call.headers["x-amz-copy-source"]):
-            raise unsupported("versions")
-        try:
-            key = self.expect_valid(key_in(unquote(source, errors="strict")))
-        except UnicodeError:
-            raise Error(400, "InvalidArgument", "The source's name must be UTF-8.") from None
+        key = self._source_key(call)
         await self._guard.expect_write()
         return await self._files.open(key, choose)
 
     async def _store(
         self,
-        call: Call,
-        pieces: AsyncIterator[bytes],
-        etag: Callable[[], str],
-        stored: dict[str, str],
+        key: Key,
+        body: Payload,
+        description: Description,
         condition: Condition | None,
-    ) -> Description:
-        payload = await bodies.gather(watched(pieces, (blocks := BlockDigests()).update))
-        description = Description(payload.digest, etag(), int(time.time()), stored, blocks.digest())
-        what = call.headers.get("x-amz-copy-source", payload.digest.hex())  # A source may change between two tries.
-        resent = f"{invocation} {what}" if (invocation := _invocation(call)) else None
-        data = description.data()
-        await self._guard.put(*call.key, data=data, body=payload, condition=condition, idempotency_key=resent)
-        return description
+        once: str | None,
+        first_try: bool,
+    ) -> Version:
+        receipt = await self._guard.put(
+            *key, data=description.data(), body=body, condition=condition, idempotency_key=once, first_try=first_try
+        )
+        return receipt.version
 
     async def _condition(self, call: Call) -> Condition | None:
         match, none_match = call.headers.get("if-match"), call.headers.get("if-none-match")
@@ -147,7 +179,9 @@ class Operations:
         return web.Response(status=204)
 
     async def _delete(self, call: Call, key: Key, condition: Condition | None = None) -> None:
-        await erase(self._guard, self.expect_valid(key), condition, _invocation(call))
+        await erase(
+            self._guard, self.expect_valid(key), condition, tries.idempotency_key(call), first_try=tries.is_first(call)
+        )
 
     async def delete_many(self, call: Call, body: Intake) -> web.StreamResponse:
         async def delete(name: str) -> dict[str, object]:
@@ -169,7 +203,7 @@ class Operations:
 
     async def begin_upload(self, call: Call, body: Intake) -> web.StreamResponse:
         await self._guard.expect_write()
-        name = self._uploads.begin(call.key, headers.to_store(call))
+        name = self._uploads.begin(Upload(call.key, headers.to_store(call), call.headers.get(checksums.TYPE)))
         return respond("InitiateMultipartUploadResult", {"Bucket": call.key[0], "Key": call.key[1], "UploadId": name})
 
     async def put_part(self, call: Call, body: Intake) -> web.StreamResponse:
@@ -185,7 +219,7 @@ class Operations:
         if "x-amz-copy-source" in call.headers:
             return await self._at_length(call, "CopyPartResult", copy())
         part = await upload.add(place, body.size(), body.pieces(), body.md5.digest)
-        return web.Response(headers={"ETag": part.etag})
+        return web.Response(headers={"ETag": part.etag, **body.checksums})
 
     async def list_parts(self, call: Call, body: Intake) -> web.StreamResponse:
         upload = self._uploads.find(name := call.query["uploadId"], call.key)
@@ -200,37 +234,42 @@ class Operations:
         return respond("ListPartsResult", fields | {"MaxParts": most, "Part": parts})
 
     async def complete_upload(self, call: Call, body: Intake) -> web.StreamResponse:
-        named = tuple(
-            (
-                number(one.findtext("{*}PartNumber", ""), "PartNumber", PART_NUMBERS),
-                one.findtext("{*}ETag", "").strip('"'),
-            )
-            for one in (await body.document("CompleteMultipartUpload", checksummed=False)).iterfind("{*}Part")
-        )
-        name, completed = call.query["uploadId"], self._uploads.completed
+        parts = (await body.document("CompleteMultipartUpload", checksummed=False)).findall("{*}Part")
+        places = (number(one.findtext("{*}PartNumber", ""), "PartNumber", PART_NUMBERS) for one in parts)
+        named = list(zip(places, (one.findtext("{*}ETag", "").strip('"') for one in parts), strict=True))
+        name, etag, listed = call.query["uploadId"], etag_of(named), [checksums.listed_in(one) for one in parts]
+        once = f"{name} {etag}"
+
+        async def join(upload: Upload) -> None:
+            await self._guard.expect_write()
+            chosen, condition = upload.chosen(named), await self._condition(call)
+            size = str(sum(len(part.span) for part in chosen))
+            if call.sent.get("x-amz-mp-object-size", size) != size:
+                raise Error(400, "InvalidRequest", f"The parts have {size} bytes in all.")
+            type_ = checksums.type_of(upload.checksum_type, call.headers.get(checksums.TYPE))
+            pieces = checksums.joined(map(upload.pieces, chosen), listed, call.headers, type_)
+            payload, description = await _gather(pieces, lambda: etag, upload.headers)
+            try:
+                await self._store(call.key, payload, description, condition, once, not upload.in_doubt)
+            except OutcomeUnknown:
+                upload.in_doubt = etag
+                raise
 
         async def complete() -> Fields:
-            if not (etag := completed.get(order := (name, call.key, hash(named)), "")):
-                await self._guard.expect_write()
-                upload, condition = self._uploads.find(name, call.key), await self._condition(call)
-                etag = etag_of(parts := upload.chosen(named))
-                size = str(sum(len(part.span) for part in parts))
-                if call.sent.get("x-amz-mp-object-size", size) != size:
-                    raise Error(400, "InvalidRequest", f"The parts have {size} bytes in all.")
-                # A checksum of the parts' checksums adds nothing, since each part has matched its own.
-                is_of_bytes = call.sent.get("x-amz-checksum-type") == "FULL_OBJECT"
-                pieces = body.checksummed(upload.joined(parts)) if is_of_bytes else upload.joined(parts)
-                await self._store(call, pieces, lambda: etag, upload.headers, condition)
-                completed[order] = etag
-                self._uploads.end(name)
-            return {"Bucket": call.key[0], "Key": call.key[1], "ETag": etag}
+            try:
+                async with self._uploads.to_end(name, call.key, etag) as upload:
+                    await join(upload)
+            except (Error, Refused):
+                if self._uploads.is_untried(name) or not await self._guard.earlier_put(*call.key, once):
+                    raise
+            location = f"{call.request.scheme}://{call.request.host}{quote(call.path)}"
+            return {"Location": location, "Bucket": call.key[0], "Key": call.key[1], "ETag": etag}
 
         return await self._at_length(call, "CompleteMultipartUploadResult", complete())
 
     async def abort_upload(self, call: Call, body: Intake) -> web.StreamResponse:
-        self._uploads.find(call.query["uploadId"], call.key)
-        self._uploads.end(call.query["uploadId"])
-        return web.Response(status=204)
+        async with self._uploads.to_end(call.query["uploadId"], call.key):
+            return web.Response(status=204)
 
     async def _at_length(self, call: Call, result: str, work: Coroutine[Any, Any, Fields]) -> web.StreamResponse:
         """As S3 does, it keeps a client waiting with 200 and blanks, and then sends the result or an error."""
@@ -248,9 +287,11 @@ class Operations:
         return end.response() if isinstance(end := task.result(), Error) else respond(result, end)
 
 
-def _invocation(call: Call) -> str | None:
-    """What all tries of one call share."""
-    return call.query.get("uploadId") or call.headers.get("amz-sdk-invocation-id") or None
+async def _gather(
+    pieces: AsyncIterator[bytes], etag: Callable[[], str], stored: dict[str, str]
+) -> tuple[Payload, Description]:
+    payload = await bodies.gather(watched(pieces, (blocks := BlockDigests()).update))
+    return payload, Description(payload.digest, etag(), int(time.time()), stored, blocks.digest())
 
 
 async def _outcome(work: Awaitable[Fields]) -> Fields | Error:

@@ -16,6 +16,7 @@ log = logging.getLogger(__name__)
 
 _Operation = Callable[[Operations, Call, Intake], Awaitable[web.StreamResponse]]
 
+_OF_A_READ = " ".join(("partNumber", *headers.OVERRIDES))
 _ROUTES: list[tuple[str, str, str, str, _Operation]] = [
     # What is addressed, the method, the parameter that it needs, and those that it may have.
     ("service", "GET", "", "", Operations.list_buckets),
@@ -25,8 +26,8 @@ _ROUTES: list[tuple[str, str, str, str, _Operation]] = [
     ("bucket", "GET", "versioning", "", Operations.describe_bucket),
     ("bucket", "GET", "", listings.PARAMETERS, Operations.list_files),
     ("bucket", "POST", "delete", "", Operations.delete_many),
-    ("file", "GET", "", " ".join(headers.OVERRIDES), Operations.get),
-    ("file", "HEAD", "", " ".join(headers.OVERRIDES), Operations.get),
+    ("file", "GET", "", _OF_A_READ, Operations.get),
+    ("file", "HEAD", "", _OF_A_READ, Operations.get),
     ("file", "PUT", "", "", Operations.put),
     ("file", "DELETE", "", "", Operations.delete),
     ("file", "POST", "uploads", "", Operations.begin_upload),

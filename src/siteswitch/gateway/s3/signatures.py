@@ -23,6 +23,7 @@ _AUTHORIZATION = re.compile(rf"{_V4} +Credential=([^,]+), *SignedHeaders=([^,]+)
 _SCOPE = re.compile(r"(.+)/([0-9]{8})/([^/]*)/s3/aws4_request")
 _TIME = re.compile(r"[0-9]{8}T[0-9]{6}Z")
 _BLANKS = re.compile(r"[ \t]+")
+_PRESIGNING = {f"x-amz-{part}" for part in ("algorithm", "credential", "date", "expires", "signedheaders")}
 _SKEW_S = 15 * 60
 _LONGEST_S = 7 * 24 * 3600
 _NO_CONTENT = hashlib.sha256().hexdigest()
@@ -74,6 +75,9 @@ class Signatures:
                 call.query.get(f"X-Amz-{part}", "") for part in ("Credential", "SignedHeaders", "Signature", "Expires")
             )
             return self._check_v4(call, scope, names, given, number(lasts, "X-Amz-Expires", range(_LONGEST_S + 1)))
+        # A presigned URL's signature is right in a header too, and would there outlive the URL.
+        if _PRESIGNING & {name.lower() for name in call.query}:
+            raise Error(403, "AccessDenied", "A presigned URL must have its signature in its query.")
         if not (parts := _AUTHORIZATION.fullmatch(call.sent["authorization"])):
             raise Error(403, "AccessDenied", f"The Authorization header must use {_V4}.")
         return self._check_v4(call, parts[1], parts[2], parts[3], _SKEW_S)

@@ -6,7 +6,7 @@ import os
 import secrets
 import tempfile
 from collections.abc import AsyncIterator, Callable, Sequence
-from contextlib import suppress
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
 from itertools import pairwise
 from typing import IO
@@ -19,7 +19,7 @@ from siteswitch.protocol.keys import Key
 from siteswitch.runtime import clock
 
 PART_NUMBERS = range(1, 10_001)
-_MOST_OPEN, _MOST_REMEMBERED = 500, 10_000
+_MOST_OPEN = 500
 _ABANDONED_S = 3600.0
 _MOST_STAGED_BYTES = 3 * MAX_BODY_BYTES
 """A part that is sent again takes its room again."""
@@ -36,8 +36,11 @@ class Part:
 
 
 class Upload:
-    def __init__(self, key: Key, headers: dict[str, str]) -> None:
-        self.key, self.headers, self.used_at = key, headers, clock.now()
+    def __init__(self, key: Key, headers: dict[str, str], checksum_type: str | None) -> None:
+        self.key, self.headers, self.checksum_type, self.used_at = key, headers, checksum_type, clock.now()
+        self.in_doubt = ""
+        """The ETag of a completion that may take effect. The upload can then end in no other way."""
+        self.ending = asyncio.Lock()
         self.parts: dict[int, Part] = {}
         self._file: IO[bytes] = tempfile.TemporaryFile()  # noqa: SIM115 - closed once no request has the upload
         self._end = 0
@@ -62,10 +65,9 @@ class Upload:
         expect_size(sum(len(self.parts[number].span) for number, _ in named))
         return [self.parts[number] for number, _ in named]
 
-    async def joined(self, parts: Sequence[Part]) -> AsyncIterator[bytes]:
-        for part in parts:
-            for offset in part.span[::CHUNK_BYTES]:
-                yield await asyncio.to_thread(self._read, offset, min(CHUNK_BYTES, part.span.stop - offset))
+    async def pieces(self, part: Part) -> AsyncIterator[bytes]:
+        for offset in part.span[::CHUNK_BYTES]:
+            yield await asyncio.to_thread(self._read, offset, min(CHUNK_BYTES, part.span.stop - offset))
 
     def _write(self, offset: int, piece: bytes) -> None:
         with suppress(OSError):
@@ -77,20 +79,22 @@ class Upload:
         return os.pread(self._file.fileno(), size, offset)
 
 
-def etag_of(parts: Sequence[Part]) -> str:
-    return f'"{hashlib.md5(b"".join(part.md5 for part in parts), usedforsecurity=False).hexdigest()}-{len(parts)}"'
+def etag_of(named: Sequence[tuple[int, str]]) -> str:
+    try:
+        digests = b"".join(bytes.fromhex(etag) for _, etag in named)
+    except ValueError:
+        raise Error(400, "InvalidPart", "A part is named with an ETag that the gateway did not give.") from None
+    return f'"{hashlib.md5(digests, usedforsecurity=False).hexdigest()}-{len(named)}"'
 
 
 class Uploads:
     def __init__(self) -> None:
         self._open: dict[str, Upload] = {}
-        self.completed: dict[tuple[str, Key, int], str] = {}
-        """The latest ETags, for clients that missed the answer: by upload, key and a hash of the parts named."""
 
-    def begin(self, key: Key, headers: dict[str, str]) -> str:
+    def begin(self, upload: Upload) -> str:
         if len(self._open) >= _MOST_OPEN:
             raise Error(503, "SlowDown", f"{_MOST_OPEN} uploads are unfinished. Complete or abort some.")
-        self._open[name := secrets.token_hex(16)] = Upload(key, headers)
+        self._open[name := secrets.token_hex(16)] = upload
         return name
 
     def find(self, name: str, key: Key) -> Upload:
@@ -99,10 +103,18 @@ class Uploads:
         upload.used_at = clock.now()
         return upload
 
-    def end(self, name: str) -> None:
-        self._open.pop(name, None)
-        while len(self.completed) > _MOST_REMEMBERED:
-            del self.completed[next(iter(self.completed))]
+    def is_untried(self, name: str) -> bool:
+        """Whether no completion of it can have taken effect."""
+        return name in self._open and not self._open[name].in_doubt
+
+    @asynccontextmanager
+    async def to_end(self, name: str, key: Key, etag: str = "") -> AsyncIterator[Upload]:
+        """For the completion that gives this ETag, or else for an abort. At most one of them ever takes effect."""
+        async with self.find(name, key).ending:
+            if (upload := self.find(name, key)).in_doubt not in ("", etag):
+                raise Error(409, "OperationAborted", "A completion of this upload may take effect. Send it again.")
+            yield upload
+            self._open.pop(name, None)
 
     async def drop_the_abandoned(self) -> None:
         self._open = {name: one for name, one in self._open.items() if clock.now() - one.used_at < _ABANDONED_S}
