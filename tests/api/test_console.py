@@ -1,4 +1,6 @@
 import asyncio
+import os
+import pty
 from pathlib import Path
 
 import pytest
@@ -562,3 +564,55 @@ def test_a_slow_screen_says_that_it_is_loading(page, pair, screen, call):
     expect(page.get_by_role("main")).to_contain_text("Loading…", timeout=25_000)
     released.append(True)
     expect(page.get_by_role("main")).not_to_contain_text("Loading…", timeout=30_000)
+
+
+@pytest.fixture
+def silent_west(pair):
+    async def watch(*given, scripted=pair.east.watch):
+        if operation := await scripted(*given):
+            operation.site_silent = pair.east.now.sites["west"].state == "unreachable"
+        return operation
+
+    pair.east.lose(["Lost"])
+    pair.east.watch = watch
+    pair.east.now.open_findings, pair.east.now.sites["west"].state = 1, "unreachable"
+
+
+def test_the_commands_prompt_binds_a_give_up_to_the_sites_silence_as_the_dialog_does(pair, silent_west):
+    keyboard, terminal = pty.openpty()
+    os.write(keyboard, b"west\n")
+    assert pair.run("reconcile", "--give-up-on", "west", stdin=terminal)[0] == 0
+    assert [order.expect_silent for order in pair.east.orders()] == [True]
+
+
+def test_an_open_give_up_notices_that_the_site_is_back(page, pair, silent_west):
+    open_screen(page, pair, "Report")
+    page.get_by_role("button", name="Give up on west").click()
+    dialog = page.get_by_role("dialog")
+    expect(dialog).to_contain_text("The script says done.")
+    dialog.get_by_label("Type west").fill("west")
+    pair.east.outcome, pair.east.now.sites["west"].state = "needs_attention", "fenced"
+    expect(dialog).to_contain_text("The script says needs_attention.", timeout=30_000)
+    expect(dialog.get_by_role("button", name="Give up on west")).to_be_disabled()
+    pair.east.outcome, pair.east.now.sites["west"].state = "done", "unreachable"
+    expect(dialog).to_contain_text("The script says done.", timeout=30_000)
+    dialog.get_by_label("Type west").fill("west")
+    dialog.get_by_role("button", name="Give up on west").click()
+    expect(dialog).to_contain_text("By oncall", timeout=30_000)
+    assert [order.expect_silent for order in pair.east.orders()] == [True]
+
+
+def test_a_dialog_is_disarmed_when_its_controller_dies(page, pair):
+    sign_in(page, pair)
+    page.get_by_role("button", name="Fail over to west").click()
+    page.get_by_label("Type west").fill("west")
+    expect(go := page.get_by_role("dialog").get_by_role("button", name="Fail over")).to_be_enabled(timeout=30_000)
+    pair.stop("east")
+    expect(go).to_be_disabled(timeout=30_000)
+
+
+def test_a_token_with_a_curly_quote_is_named_as_the_cause(page, pair):
+    page.goto(pair.url)
+    page.get_by_label("Token").fill("act\u201d")
+    page.keyboard.press("Enter")
+    expect(page.get_by_role("alert")).to_contain_text("curly quote")

@@ -176,3 +176,13 @@ def test_a_plain_report_names_open_findings_though_no_failover_has_run(pair):
     pair.east.lose(["Lost"])
     pair.east.operations.clear()
     assert b"Not settled: f1" in pair.run("report")[1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the list of unsettled reports needs every shard")
+def test_one_silent_shard_does_not_take_the_whole_report_away(pair):
+    async def silent():
+        raise StoreError("shard 1 does not answer")
+
+    pair.east.lose(["Lost"])
+    pair.east.unsettled = silent
+    assert pair.call("/api/report")[0] == 200

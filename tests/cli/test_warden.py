@@ -38,3 +38,12 @@ def test_work_under_way_may_finish_after_the_job_is_asked_to_stop(warden, tmp_pa
     wait_for(lambda: not first.is_running())
     (tmp_path / "finish").touch()
     assert (warden.stdout.read(), warden.wait(60)) == (b"finished\n", 143)
+
+
+@pytest.mark.xfail(strict=True, raises=psutil.TimeoutExpired, reason="the death signal reaches only the first process")
+def test_no_process_is_left_if_the_warden_is_killed_with_its_runner(warden, tmp_path):
+    warden.kill()
+    try:
+        warden.work.wait(3)
+    finally:
+        (tmp_path / "finish").touch()

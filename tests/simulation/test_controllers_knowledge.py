@@ -56,6 +56,24 @@ async def restart_the_scribe_and_the_controller(world, clients, faults, operator
         await write(clients, site="west")
 
 
-@pytest.mark.parametrize("script", [ask_the_old_site, give_up_after_an_audit, restart_the_scribe_and_the_controller])
+async def give_up_on_a_site_that_has_come_back(world, clients, faults, operator):
+    with faults.stopped("east"):
+        await operator.order(Failover("west"))
+        await asyncio.sleep(10)
+        assert (await operator.order(Reconcile("east", dry_run=True))).site_silent is True
+    await asyncio.sleep(5)
+    assert (await operator.order(Reconcile("east", expect_silent=True))).outcome == "refused"
+    assert world.state().sites["east"].standing == "fenced"
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        give_up_on_a_site_that_has_come_back,
+        ask_the_old_site,
+        give_up_after_an_audit,
+        restart_the_scribe_and_the_controller,
+    ],
+)
 def test_controllers(script):
     assert run_script(script, Layout()).offences == []

@@ -39,6 +39,7 @@ class Operation(Struct):
     controller: str
     revision: int
     unprotected_tables: list[str]
+    site_silent: bool | msgspec.UnsetType = msgspec.UNSET
 
     @classmethod
     def of(cls, operation: operations.Operation) -> Self:

@@ -65,7 +65,9 @@ def _confirmed(session: Session, type_: str, order: Json, word: str) -> Json:
         answer = ""
     if answer != word:
         raise Failure("refused", f"The answer was not {word}. Nothing changed.")
-    # What was agreed to holds only for the epoch that it was shown in.
+    # What was agreed to holds only in the epoch that it was shown in, and while a site that was silent still is.
+    if dry_run.get("site_silent"):
+        order = order | {"expect_silent": True}
     unbound = word in session.config.sites and order.get("expect_epoch") is None
     return order | {"expect_epoch": dry_run["epoch"]} if unbound else order
 

@@ -31,6 +31,8 @@ async def reconcile(
     if order.give_up_on == site.name:
         next_step = f"If {site.peer_name}'s data is gone, name that site."
         raise Ended("refused", f"{site.name} is the writer, so it cannot be given up on.", next_step)
+    if order.expect_silent and not run.operation.begun and run.colleagues.reachable(name := site.peer_name):
+        raise Ended("refused", f"{name} has come back.", f"`rejoin --site {name}` recovers all that it still has.")
     gone = bool(order.give_up_on) and await _is_gone(run, state)
     if gone and not order.dry_run:
         await _abandon(run, repairs, state)  # First, since a database that has gone backwards waits for that site.
@@ -81,6 +83,8 @@ async def _rehearse(run: Run, order: operations.Reconcile, repairs: Repairs, *, 
     if not peer:
         ending += f" Lost writes, and files that never arrived, are only at {site.peer_name}."
     happened = f"It would try to repair {counted(left, 'open finding')} from {source}.{ending}"
+    if order.give_up_on:
+        run.operation.site_silent = not run.colleagues.reachable(site.peer_name)
     away = site.journal.state.sites[site.peer_name].standing != "member"
     if away and run.colleagues.reachable(name := site.peer_name):
         happened = f"{name} answers: run `rejoin --site {name}` first, which recovers all that it still has. {happened}"

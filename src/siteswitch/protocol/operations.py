@@ -53,6 +53,8 @@ class Rejoin(Order, frozen=True):
 class Reconcile(Order, frozen=True):
     give_up_on: str | None = None
     expect_epoch: int | None = None
+    expect_silent: bool = False
+    """The operator decided to give that site up while it did not answer."""
 
 
 class Resolve(Order, frozen=True):
@@ -165,6 +167,8 @@ class Operation(Struct):
     hooks: list[HookResult] = field(default_factory=list)
     unprotected_tables: list[str] = field(default_factory=list)
     """Those that nothing copied when it was ordered. Its report lists none of their rows."""
+    site_silent: bool | UnsetType = UNSET
+    """For a give-up's dry run, whether that site was silent. The order that follows gives it as `expect_silent`."""
 
     ordered_at = _Note("position", int)
     tended_s = _Note("tended", float)

@@ -11,6 +11,7 @@ export const token = {
 };
 
 async function send(path, query, { timeoutMs = 30_000, headers, ...options } = {}) {
+  if (/[^ -~]/.test(token.get())) throw new Error("A token is plain ASCII. Look for a curly quote in this one.");
   const given = Object.entries(query).filter(([, value]) => value != null && value !== "");
   const response = await fetch(given.length ? `${path}?${new URLSearchParams(given)}` : path, {
     ...options,

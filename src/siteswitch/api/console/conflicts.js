@@ -53,11 +53,11 @@ export function conflicts(session) {
   const isDue = every(REFRESH_MS);
   let [after, chosen, busy] = [null, null, false];
 
-  const show = loader(detail, async (which) => {
+  const show = loader(detail, async (which, reason) => {
     // Until this one has loaded, the buttons of the one before must not be there to press.
     put(detail, notice("", "Loading…"));
     const conflict = await get("/api/conflict", which, 120_000);
-    const [why, outcome] = [h("input", { maxlength: 1000 }), h("div", { role: "status", tabindex: -1 })];
+    const [why, outcome] = [h("input", { maxlength: 1000, value: reason }), h("div", { role: "status", tabindex: -1 })];
     const isNew = conflict.current_version === "0-0";
     const isDeleted = !conflict.current && !isNew;
     const choices = h("fieldset.actions");
@@ -68,7 +68,7 @@ export function conflicts(session) {
       const operation = await order("resolve", given).finally(() => (choices.disabled = false));
       choices.hidden = operation.outcome === "done";
       load();
-      return [verdict(operation), !choices.hidden && h("button", { onclick: () => show(which) }, "Compare again")];
+      return [verdict(operation), !choices.hidden && h("button", { onclick: () => show(which, why.value) }, "Compare again")];
     });
     const download = loader(outcome, () => save("/api/conflict/stranded", which, `stranded-${which.version}-${which.key}`));
     put(choices,
@@ -91,7 +91,7 @@ export function conflicts(session) {
     const onclick = async ({ currentTarget }) => {
       chosen = id;
       for (const button of list.querySelectorAll("[aria-pressed]")) button.ariaPressed = button === currentTarget;
-      await show({ kind, key, version });
+      await show({ kind, key, version }, "");
       detail.scrollIntoView({ block: "nearest" });
     };
     return h("button", { onclick, "data-id": id, "aria-pressed": String(id === chosen) }, keyName(key), h("span.quiet", `${kind}, ${time ? moment(time) : version}`, actor && [", by ", keyName(actor)]));

@@ -6,7 +6,7 @@ import { field, h, loader, notice, pause, put } from "./dom.js";
 import { figures, progress, verdict } from "./operation.js";
 import { latest, stillWriting } from "./writes.js";
 
-const DRY_RUN_MS = { failover: 700, switch: 2000 }; // A switch's checks write to the new site's stores.
+const DRY_RUN_MS = { failover: 700, switch: 2000, reconcile: 2000 }; // A switch's checks write to the new site's stores.
 const STALE_MS = 3000;
 
 const ORDERS = {
@@ -56,6 +56,7 @@ function open(plan, site, silentPlaces) {
   const down = silentPlaces.map((place) => h("input", { type: "checkbox", value: place, onchange: () => runDry(false) }));
   const undelete = h("input", { type: "checkbox", onchange: () => runDry(false) });
   let prediction = null;
+  let stale = false;
 
   function onclose() {
     dialog.remove();
@@ -74,7 +75,7 @@ function open(plan, site, silentPlaces) {
   /** A lag does not bar a switch, which waits for it to end. */
   function arm() {
     const passed = ["done", "needs_attention"].includes(prediction?.outcome) || prediction?.steps.at(-1)?.waiting_for;
-    go.disabled = Boolean(plan.dryRun) && !(passed && typed.value.trim() === site);
+    go.disabled = Boolean(plan.dryRun) && !(passed && !stale && typed.value.trim() === site);
   }
 
   /** The order goes out with the epoch of the first run, so `again` only brings the cost up to date. */
@@ -84,8 +85,16 @@ function open(plan, site, silentPlaces) {
       arm();
       put(cost, notice("", "Running the checks…"));
     }
-    const withdraw = setTimeout(() => again && isLatest() && put(cost, notice("warn", "What this would cost now is not known.")), STALE_MS);
-    const result = await order(plan.type, { ...body(), dry_run: true }).finally(() => clearTimeout(withdraw));
+    const withdraw = setInterval(() => {
+      if (!again || !isLatest()) return;
+      put(cost, notice("warn", "What this would cost now is not known."));
+      stale = latest.status === null; // A dry run that is only slow must not bar an emergency.
+      arm();
+    }, STALE_MS);
+    const result = await order(plan.type, { ...body(), dry_run: true }).finally(() => clearInterval(withdraw));
+    stale = false;
+    // A site that has come back must be given up anew.
+    if (isLatest() && prediction?.site_silent && !result.site_silent) typed.value = "";
     if (isLatest()) prediction = { ...result, epoch: prediction?.epoch ?? result.epoch };
     if (result.outcome === "refused") lastResort.hidden = down.length === 0;
     arm();
@@ -104,6 +113,7 @@ function open(plan, site, silentPlaces) {
   async function onsubmit(event) {
     event.preventDefault();
     const given = { ...body(), ...(plan.dryRun && { expect_epoch: prediction.epoch }) };
+    if (prediction?.site_silent) given.expect_silent = true;
     const [steps, leave] = [h("div", notice("", "Sending the order…")), close("Close")];
     put(dialog, steps, h("div.actions", leave));
     leave.focus();

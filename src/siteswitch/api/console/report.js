@@ -9,7 +9,7 @@ const FINDINGS = {
   lost: "committed, and absent",
   maybe_lost: "absent, outcome unknown",
   stale: "a store has an older copy",
-  dangling: "a row without its body",
+  dangling: "its body, or a file that it lists, is missing",
   resurrected: "a delete had not arrived",
   orphan: "bytes that no row names",
 };
@@ -43,8 +43,8 @@ function lines(operation) {
   let following, typing, failed;
   const number = h("span.quiet");
   // They are never `disabled`, which would drop the focus.
-  const previous = h("button", { onclick: () => starts.length > 1 && go(starts.slice(0, -1)) }, "Previous");
-  const next = h("button", { onclick: () => following && go([...starts, following]) }, "Next");
+  const previous = h("button", { onclick: () => starts.length > 1 && turn(starts.slice(0, -1)) }, "Previous");
+  const next = h("button", { onclick: () => following && turn([...starts, following]) }, "Next");
 
   const load = loader(list, async (isLatest) => {
     let page = { findings: [], next: starts.at(-1) };
@@ -74,6 +74,11 @@ function lines(operation) {
     previous.ariaDisabled = starts.length === 1;
     put(number, `Page ${starts.length}`);
     load();
+  }
+
+  function turn(to) {
+    go(to);
+    element.scrollIntoView();
   }
 
   function oninput() {
