@@ -5,15 +5,15 @@ from dataclasses import replace
 from functools import partial
 from unittest import mock
 
-import pytest
 from steps import holds, until, write
 from test_absent_deletes import ask
+from test_backups import back_up, go_on_from, remember
 from test_unseen_tries import served, west_unaware_of
 
 from siteswitch.guard import Unavailable, carrying
 from siteswitch.protocol.file_notes import FileChange
 from siteswitch.protocol.journal import Fate, Intent
-from siteswitch.protocol.operations import Failover, Reconcile
+from siteswitch.protocol.operations import Failover, Reconcile, Rejoin
 from siteswitch.replication import rows
 from siteswitch.runtime import clock
 from siteswitch.stores.base import Floors
@@ -133,7 +133,23 @@ async def resend_after_a_give_up(world, clients, faults, operator):
         return (await served(clients)).version == edit
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="A give-up ends the rule for unseen tries.")
 def test_a_resend_after_a_give_up_overwrites_no_later_edit():
-    if not holds(resend_after_a_give_up, Layout(witness=False)):
-        pytest.fail("The resend has replaced the edit.")
+    assert holds(resend_after_a_give_up, Layout(witness=False))
+
+
+async def resend_after_going_on_from_backups(world, clients, faults, operator):
+    faults.loses_data, change = True, replace(clients.new_put(PAGE), idempotent=True)
+    await write(clients, PAGE)
+    await asyncio.sleep(3)
+    backups, forget = [back_up(site) for site in world.storage.sites.values()], remember(world, clients)
+    await clients.write(change, "east")
+    await go_on_from([*backups, forget], world, clients, faults, operator)
+    assert (await operator.order(Rejoin("west"))).outcome == "done"
+    await write(clients, PAGE, deleted=True)
+    await until(lambda: not world.state().voids)
+    resend = await clients.write(change, "east", resend=True)
+    return resend.outcome == "unknown" and not (await clients.read(PAGE, "east")).found
+
+
+def test_a_resend_after_going_on_from_backups_undoes_no_delete():
+    assert holds(resend_after_going_on_from_backups, Layout())

@@ -10,6 +10,7 @@ from steps import holds, until, write
 
 from siteswitch.protocol.keys import Condition
 from siteswitch.protocol.operations import Failover, Reconcile, Rejoin
+from siteswitch.scribe import election
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
 from siteswitch_lab.simulation.sequences import PAGE, Stage
@@ -109,13 +110,16 @@ async def write_with_keys_while_a_given_up_site_rejoins(world, clients, faults, 
     async with west_unaware_of(partial(asyncio.sleep, 1), Stage(world, clients, faults, operator)):
         await write(clients, PAGE, "west")
         assert (await operator.order(Reconcile(give_up_on="east"))).outcome == "done"
+        assert (await clients.write(replace(clients.new_put(PAGE), idempotent=True), "west")).outcome == "unknown"
+        await asyncio.sleep(election.RESENDS_MS / 1000)
         await write(clients, PAGE, "west", idempotent=True)
         world.kill("east-auditor-0")  # So the rejoin cannot end.
         writing = asyncio.create_task(write_during_the_rejoin())
     await writing
 
 
-def test_the_rule_ends_for_good_when_the_other_site_is_given_up():
+def test_the_rule_ends_for_good_once_a_given_up_site_s_keys_have_run_out(monkeypatch):
+    monkeypatch.setattr(election, "RESENDS_MS", 30_000)
     assert run_script(write_with_keys_while_a_given_up_site_rejoins, Layout(witness=False)).offences == []
 
 

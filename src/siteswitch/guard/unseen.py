@@ -3,6 +3,8 @@
 Until that site has rejoined, this one does nothing with such a write that the rejoin could not take back. A put commits
 if its key is unchanged since the two histories forked, and the rejoin gives it its first try's place. A delete and a
 refusal are final, so each needs proof that no try has committed unseen. With no proof, the answer is "unknown".
+
+A site that is given up, or that rejoins without its journal, tells nothing. The rule then lasts as long as the keys do.
 """
 
 from msgspec.structs import replace
@@ -20,7 +22,7 @@ def fork_for(write: Write, state: State | None) -> tuple[Version, Version] | Non
     which this site has gone on."""
     if write.request in (None, TRIAL) or write.first_try or is_repair(write):
         return None
-    if not (voids := state and state.unheard_voids):
+    if not (voids := state and state.unseen_tries):
         return None
     return min(above for above, _ in voids), max(below for _, below in voids)
 
@@ -38,7 +40,7 @@ async def safe_condition(stores: Stores, write: Write, state: State | None) -> C
     if _named(write) >= opened or (condition.one_of is not None and not write.revision.deleted):
         return None
     losses = [loss.intent for loss in await stores.shard(key).losses_above([(key, 0)])]
-    first_opened = min(below for _, below in state.unheard_voids)
+    first_opened = min(below for _, below in state.unseen_tries)
     if any(lost.request == write.request and lost.version < first_opened for lost in losses):
         return None  # Its first try is known, and the database judges it by that.
     if write.revision.deleted or any(lost.request != write.request and lost.version > fork for lost in losses):
@@ -54,6 +56,6 @@ def expect_no_unseen_try(write: Write, verdict: Verdict, state: State | None) ->
         (fork, opened), named = unseen, _named(write)
         if not (0 < named < verdict.version <= fork or opened <= named <= verdict.version):
             raise OutcomeUnknown(
-                "The other site may have taken an earlier try of this write, and has not rejoined. "
+                "The other site may have taken an earlier try of this write, and has not said so. "
                 "To write anyway, leave out the idempotency key, or have a put name the version to replace."
             )

@@ -187,9 +187,11 @@ class Run:
             await asyncio.sleep(0.1)
         return self.site.journal.state
 
-    async def set_peer_standing(self, standing: Literal["member", "rejoining", "abandoned"], seen: State) -> Version:
+    async def set_peer_standing(
+        self, standing: Literal["member", "rejoining", "abandoned"], seen: State, told: tuple[Version, ...] = ()
+    ) -> Version:
         """The scribe ignores this if the writer has moved since the state was `seen`."""
-        version = await self.site.journal.amend(Standing(self.site.peer_name, standing, seen.operation))
+        version = await self.site.journal.amend(Standing(self.site.peer_name, standing, seen.operation, told))
         if (await self.state()).operation != seen.operation:
             raise Ended("needs_attention", "Writes moved meanwhile.", "See `status` before you run it again.")
         return version

@@ -42,7 +42,7 @@ def allows_early(state: State) -> bool:
 def may_be_early(put: Intent, state: State, open_requests: Container[bytes], last_loss: Version) -> bool:
     """Of two open tries, no recovery could tell which had committed. And only a database that has been given every
     loss can tell that a put is the resend of one."""
-    knows_losses = state.sites[state.writer].marks.get("tombstones", 0) >= last_loss
+    knows_losses = not state.untold and state.sites[state.writer].marks.get("tombstones", 0) >= last_loss
     return allows_early(state) and (not put.request or (knows_losses and put.request not in open_requests))
 
 
