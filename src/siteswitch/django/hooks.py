@@ -1,4 +1,4 @@
-"""Wraps three functions of Django's request handler, and a queryset's `delete`.
+"""Wraps some functions of Django's request handler, asgiref's executor, and a queryset's `delete`.
 
 No middleware can put a block around the view alone, or see an exception that another has answered for. Outside a
 request that passes through `GuardMiddleware`, the handler's wrappers do nothing.
@@ -8,12 +8,14 @@ import functools
 from collections.abc import Callable
 from typing import Any
 
+from asgiref.current_thread_executor import CurrentThreadExecutor
 from asgiref.sync import async_to_sync, iscoroutinefunction
 from django.core.handlers import exception
 from django.core.handlers.base import BaseHandler
 from django.db import connections, router
 from django.db.models import QuerySet
 
+from siteswitch.django.asgi import following_requests, outlasting_requests
 from siteswitch.django.postgresql.holding import HoldingWrapper
 from siteswitch.django.scope import current
 
@@ -74,5 +76,7 @@ def install() -> None:
         (BaseHandler, "make_view_atomic", _around_view),
         (BaseHandler, "process_exception_by_middleware", _noting),
         (exception, "response_for_exception", _noting),
+        (BaseHandler, "get_response_async", following_requests),
+        (CurrentThreadExecutor, "submit", outlasting_requests),
     ):
         setattr(owner, name, wrap(getattr(owner, name)))

@@ -16,7 +16,7 @@ from django.utils.translation import get_language
 from prometheus_client import CONTENT_TYPE_LATEST, REGISTRY, CollectorRegistry, generate_latest
 from prometheus_client.multiprocess import MultiProcessCollector
 
-from siteswitch.django import hooks
+from siteswitch.django import asgi, hooks
 from siteswitch.django.outcome import Outcome
 from siteswitch.django.requests import RequestTransaction
 from siteswitch.django.scope import Scope, current, guard, serving, within
@@ -75,12 +75,14 @@ class GuardMiddleware:
 
     def _respond(self, request: HttpRequest, whole: RequestTransaction) -> HttpResponseBase:
         try:
-            return self._get_response(request)
+            response = self._get_response(request)
+            asgi.expect_client()
         except BaseException:  # Under ASGI, a hang-up. The other middleware has not run, so it would be half a request.
             whole.outcome.undone = True
             whole.roll_back()
             _take_back(whole, entries=True)
             raise
+        return response
 
     def process_view(self, request: HttpRequest, view: Callable[..., Any], *_: object) -> None:
         current().lists_files = getattr(view, "lists_files", False) or _is_admin(request)

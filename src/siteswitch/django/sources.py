@@ -18,6 +18,7 @@ _TOKEN = re.compile(
     re.VERBOSE,
 )
 _CONTROL = re.compile(r"\s*(SAVEPOINT|RELEASE|ROLLBACK|SET)\b", re.IGNORECASE)
+_WRITE = re.compile(r"(?:\s|--[^\n]*|/\*.*?\*/)*+(INSERT|UPDATE|DELETE|MERGE|WITH)\b", re.IGNORECASE | re.DOTALL)
 _WORDS = frozenset(
     [
         "SELECT",
@@ -80,9 +81,19 @@ def _named(sql: str) -> frozenset[str]:
     return frozenset(TABLE + table for table, _ in tokens if table is not None)
 
 
+def _statements(sql: str) -> list[str]:
+    """Every statement begins one of these. So does what follows a semicolon in a string or a comment."""
+    return [part for part in sql.split(";") if part.strip()]
+
+
 def is_control(sql: str) -> bool:
-    """It only steers the transaction or the session."""
-    return bool(_CONTROL.match(sql))
+    """Each of its statements only steers the transaction or the session."""
+    return all(_CONTROL.match(statement) for statement in _statements(sql))
+
+
+def is_write(sql: str) -> bool:
+    """One of its statements is. Those between dollar signs may be a procedure's, which no transaction can hold."""
+    return bool(_WRITE.match(sql)) or ("$" not in sql and any(map(_WRITE.match, _statements(sql))))
 
 
 def is_plain(sql: str) -> bool:
