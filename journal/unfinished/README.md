@@ -1,7 +1,6 @@
 # Fixes that were begun after 0.6.0, and not finished
 
 - [late-auditors.patch](late-auditors.patch) gives the first watermark before the first epoch opens, and K198's script holds with it. It was taken out: it has no test, and with it a report in `test_many_cells.py` looks for 282 bodies where under 180 are allowed. That is untraced.
-- [access.patch](access.patch) is an untested draft for K151, K152, K154 to K156, K159 to K161 and K167. The guard's calls need a proof, the fence's state moves from settings into a table, and the installer revokes all but a list of rights. Its schema does not install, since `rewrites.sql` calls `expect_owner` before it is defined. It changes two existing tests, which need an independent check.
 
 ## Untried designs
 

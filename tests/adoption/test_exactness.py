@@ -114,7 +114,7 @@ async def test_a_connection_with_no_encoding_commits(app):
 
 
 async def test_an_audit_finds_a_row_that_was_changed_behind_the_triggers(app):
-    unseen = """SET siteswitch.fitting = on;
+    unseen = """INSERT INTO siteswitch_tables.pending VALUES ('fitting', 'table:app_prices');
                 UPDATE app_prices SET price = 0 WHERE id = 1; DELETE FROM app_prices WHERE id = 2"""
     await app.sql(app.standby, unseen)
     reason = app.must("audit", outcome="needs_attention")["reason"]

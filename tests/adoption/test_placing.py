@@ -141,7 +141,7 @@ async def test_wide_rows_get_the_time_that_their_revisions_take(app, monkeypatch
     ask = transactions._Pending._ask
 
     async def slowly(pending, *call):
-        await asyncio.sleep(5 * call[0].startswith(("add_revisions", "seal_rows({}, {}, {}, {}, false)")))
+        await asyncio.sleep(5 * call[0].startswith(("add_revisions", "seal_rows({}, {}, {}, {}, false")))
         return await ask(pending, *call)
 
     monkeypatch.setattr(transactions._Pending, "_ask", slowly)

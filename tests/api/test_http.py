@@ -2,6 +2,8 @@ import csv
 import gzip
 import io
 import json
+import socket
+import ssl
 from urllib.parse import urlencode
 
 import pytest
@@ -186,3 +188,13 @@ def test_one_silent_shard_does_not_take_the_whole_report_away(pair):
     pair.east.lose(["Lost"])
     pair.east.unsettled = silent
     assert pair.call("/api/report")[0] == 200
+
+
+def test_the_log_of_a_malformed_request_holds_no_token(pair, caplog):
+    tls = ssl.create_default_context(cafile=pair.config.tls.ca_file)
+    plain = socket.create_connection(("127.0.0.1", pair.ports["east"]))
+    with tls.wrap_socket(plain, server_hostname="127.0.0.1") as connection:
+        connection.sendall(b"GET /api/status HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer top-secret\r\r\n\r\n")
+        assert b" 400 " in connection.recv(100)
+    assert "Error handling request" in caplog.text
+    assert "top-secret" not in caplog.text

@@ -14,6 +14,7 @@ from siteswitch.api.routing import Gate, Refusal
 from siteswitch.config import Config, Node, split_address
 from siteswitch.controller.desk import Desk
 from siteswitch.network.https import problem_response, server_tls
+from siteswitch.network.request_log import request_log
 from siteswitch.runtime.faults import FAULTS, in_plain_words
 
 log = logging.getLogger(__name__)
@@ -39,7 +40,7 @@ async def serve(config: Config, node: Node, desk: Desk | None) -> AsyncIterator[
         return
     tls = server_tls(config.tls)
     host, port = split_address(node.http)
-    runner = web.AppRunner(_application(config, desk), access_log=None, shutdown_timeout=0.5)
+    runner = web.AppRunner(_application(config, desk), access_log=None, logger=request_log, shutdown_timeout=0.5)
     await runner.setup()
     try:
         await web.TCPSite(runner, host, port, ssl_context=tls).start()

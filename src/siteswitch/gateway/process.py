@@ -27,6 +27,7 @@ from siteswitch.gateway.s3.signatures import Signatures
 from siteswitch.guard import Guard, WrongSite
 from siteswitch.guard.http import Front, Problem
 from siteswitch.network.https import server_tls
+from siteswitch.network.request_log import request_log
 from siteswitch.network.rotation import ON_HANGUP, reload_on_hangup
 from siteswitch.site import Site
 from siteswitch.site.wiring import open_site
@@ -63,7 +64,9 @@ async def _serve(config: Config, name: str, addresses: Addresses, certificate: T
         return listening, None if is_plain else server_tls(certificate or config.tls)
 
     async def serve_http(answer: _Answer, listening: socket.socket, tls: ssl.SSLContext | None = None) -> None:
-        server = web.Server(answer, access_log=None, auto_decompress=False, keepalive_timeout=_IDLE_S)
+        server = web.Server(
+            answer, access_log=None, logger=request_log, auto_decompress=False, keepalive_timeout=_IDLE_S
+        )
         await (runner := web.ServerRunner(server, shutdown_timeout=_STOPPING_S)).setup()
         stack.push_async_callback(runner.cleanup)
         await web.SockSite(runner, listening, ssl_context=tls, backlog=_BACKLOG).start()

@@ -15,6 +15,7 @@ from typing import Any, ClassVar, NamedTuple, TypeVar
 from siteswitch.guard import arguments
 from siteswitch.guard.carrying import OnLoop, Row, Transactions, carry
 from siteswitch.guard.errors import InvalidRequest, OutcomeUnknown, Unavailable
+from siteswitch.protocol.proofs import Proofs
 from siteswitch.protocol.transactions import MAX_BYTES, MAX_NAMES_BYTES, MAX_ROW_NAME_BYTES, MAX_ROWS, table_of
 from siteswitch.protocol.versions import Version
 from siteswitch.stores.base import Floors
@@ -23,7 +24,7 @@ R = TypeVar("R")
 
 _TEXT = 25
 """The number of PostgreSQL's type."""
-_TRIED = """SELECT true FROM pg_locks
+_TRIED = """SELECT true FROM pg_catalog.pg_locks
             WHERE pid = pg_backend_pid() AND locktype = 'advisory' AND (classid, objid) = (21335, (-24)::oid)"""
 """Finds the lock that `capture` takes, if a RESET ALL has cleared its setting."""
 _AWAIT_REPLICA = """SELECT set_config('synchronous_commit', 'on', true) AS a,
@@ -186,7 +187,7 @@ class Block:
 
 async def commit(connection: Any, on_loop: OnLoop, *, migration: bool = False, sequel: str = "") -> Version:
     try:
-        rows, wrote, tried, unverified, actor, deletes = await _changes(connection)
+        rows, wrote, tried, unverified, actor, deletes, proofs = await _changes(connection, on_loop)
         if deletes := deletes and not migration:
             await on_loop(Transactions.expect_delete)
         if tried and not rows and not migration:  # That no row matched is an answer that only the writer can give.
@@ -203,7 +204,8 @@ async def commit(connection: Any, on_loop: OnLoop, *, migration: bool = False, s
         await roll_back(connection)
         raise
     if rows:
-        return await carry(_Pending(connection, len(rows)), rows, on_loop, actor, deletes=deletes)
+        assert proofs
+        return await carry(_Pending(connection, len(rows), proofs), rows, on_loop, actor, deletes=deletes)
     _expect_replicated(await _send_commit(connection))
     return 0
 
@@ -235,17 +237,19 @@ def _ending(connection: Any) -> Iterator[None]:
 class _Pending:
     connection: Any
     size: int
+    proofs: Proofs
 
     async def add(self, first: Version) -> bool:
-        return await self._ask("add_revisions({}, {})", first, self.size)
+        return await self._ask("add_revisions({}, {}, {})", first, self.size)
 
     async def seal(self, first: Version, floors: Floors, *, added: bool) -> bool:
-        call = "seal_rows({}, {}, {}, {}, true)" if added else "seal_rows({}, {}, {}, {}, false)"
+        call = "seal_rows({}, {}, {}, {}, true, {})" if added else "seal_rows({}, {}, {}, {}, false, {})"
         if not (sealed := await self._ask(call, first, self.size, floors.tombstones, floors.rows)):
             await _expect_in_time(self.connection)
         return sealed
 
-    async def _ask(self, call: str, *numbers: int) -> bool:
+    async def _ask(self, call: str, first: Version, *more: int) -> bool:
+        numbers = (first, *more, self.proofs.of(f"seal {first}"))
         return bool((await query(self.connection, f"SELECT siteswitch_tables.{call}", *numbers))[0][0])
 
     async def commit(self) -> None:
@@ -275,33 +279,41 @@ class _Changes(NamedTuple):
     actor: str
     deletes: bool
     """It may have run a DELETE on an adopted table, whether or not a row matched."""
+    proofs: Proofs | None
 
 
-async def _changes(connection: Any) -> _Changes:
+async def _rows(connection: Any, proofs: Proofs | None) -> Sequence[Row]:
+    sql = f"SELECT * FROM siteswitch_tables.rows_to_carry({MAX_ROWS}, {MAX_BYTES}, {{}})"
+    return await query(connection, sql, proofs.of("read")) if proofs else []
+
+
+async def _changes(connection: Any, on_loop: OnLoop) -> _Changes:
     settings = """SELECT current_setting('siteswitch.watched', true) AS a,
                          current_setting('transaction_isolation') AS b,
                          pg_current_xact_id_if_assigned() IS NOT NULL AS c,
-                         to_regproc('siteswitch_tables.vet_commit') IS NOT NULL AS d,
+                         to_regproc('siteswitch_tables.hand_over') IS NOT NULL AS d,
                          current_setting('siteswitch.placings', true) <> '' AS e,
-                         convert_to(coalesce(current_setting('siteswitch.actor', true), ''), 'UTF8') AS f,
-                         current_setting('siteswitch.deletes', true) = 'on' AS g"""
-    [(watched, isolation, wrote, installed, tried, actor, deletes)] = await query(connection, settings)
+                         convert_to(coalesce(current_setting('siteswitch.actor', true), ''), 'UTF8') AS f"""
+    [(watched, isolation, wrote, installed, tried, actor)] = await query(connection, settings)
     if not tried and wrote and installed:
-        tried = deletes = await query(connection, _TRIED)
-    changes = f"SELECT * FROM siteswitch_tables.checked_rows({MAX_ROWS}, {MAX_BYTES})"
-    rows = await query(connection, changes) if watched == "on" else []
-    unverified = "{}"
+        tried = await query(connection, _TRIED)
+    proofs = None
+    if watched == "on" and installed:
+        [(challenge,)] = await query(connection, "SELECT siteswitch_tables.hand_over()")
+        proofs = await on_loop(lambda journal: journal.proofs(challenge))
+    rows = await _rows(connection, proofs)
+    unverified, deletes = "{}", False
     if (wrote or tried) and installed:
-        [(refusal, unverified)] = await query(connection, "SELECT * FROM siteswitch_tables.vet_commit()")
+        [(refusal, unverified, deletes)] = await query(connection, "SELECT * FROM siteswitch_tables.vet_commit()")
         if refusal:
             raise Unavailable(refusal)
-    elif rows:
+    elif watched == "on":
         raise Unavailable("This site's database is as an earlier release left it. Upgrade the site's auditors first.")
     if rows and isolation != "read committed":
         raise InvalidRequest("A transaction that changes an adopted table must be READ COMMITTED.")
     follows_a_change = rows and rows[0][0] and unverified != "{}"
     if follows_a_change and (await query(connection, "SELECT siteswitch_tables.note_changes()"))[0][0]:
-        rows = await query(connection, changes)
+        rows = await _rows(connection, proofs)
     if rows and rows[0][0] is None:
         limits = f"{MAX_ROWS:,} rows of adopted tables, of {MAX_BYTES >> 20} MiB in all"
         raise InvalidRequest(f"A transaction may change at most {limits}.")
@@ -309,9 +321,8 @@ async def _changes(connection: Any) -> _Changes:
         check_name(kind, name)
     if sum(len(name.encode()) for _, name, _ in rows) > MAX_NAMES_BYTES:
         raise InvalidRequest(f"The primary keys of a transaction's rows may have {MAX_NAMES_BYTES >> 20} MiB in all.")
-    return _Changes(
-        rows, wrote, bool(tried), json.loads(unverified), arguments.actor(actor.decode()) if rows else "", bool(deletes)
-    )
+    actor = arguments.actor(actor.decode()) if rows else ""
+    return _Changes(rows, wrote, bool(tried), json.loads(unverified), actor, deletes, proofs)
 
 
 def check_name(kind: str, name: str) -> None:

@@ -27,6 +27,7 @@ from siteswitch.guard.http.ordinary import ALWAYS_SENT_BYTES, OVERLOADED, Ordina
 from siteswitch.guard.http.problems import problem_of
 from siteswitch.guard.http.room import Room
 from siteswitch.guard.reads import ABSENT, NO_SUCH_KEY
+from siteswitch.network.request_log import request_log
 from siteswitch.payload import CHUNK_BYTES
 from siteswitch.protocol.keys import Key
 
@@ -77,7 +78,7 @@ class Connections:
 
     def __init__(self, front: "Front") -> None:
         self.front, self.parser, self.room, self.loads = front, plain.Parser(), Room(), Loads()
-        self.server, self.intake = web.Server(front.answer), Intake()
+        self.server, self.intake = web.Server(front.answer, logger=request_log), Intake()
         self.open: set[Connection] = set()
         self.quick = front.answers_as_usual
         """Whether plain reads are answered without aiohttp."""

@@ -5,7 +5,9 @@ sql/migrations/SCHEMA.NUMBER.sql, and then every function and view anew. The tab
 
 - `version` rises only when earlier releases can no longer use the schema. They then refuse it.
 - `migrations` and `release` say who upgraded it last, so that an older process never takes it back.
-- `digest` is that of the functions and views.
+- `digest` is that of the functions, views and grants.
+
+Either way, other roles are then left with only what the scripts grant them.
 """
 
 import functools
@@ -46,8 +48,10 @@ def _migrations(schema: str) -> list[str]:
 @functools.cache
 def installer(schema: str, definitions: str, format_: int) -> str:
     """One statement, and so one transaction, which changes nothing if the schema is current or of another format."""
-    statements = filter(_REPLACEABLE.match, _STATEMENT.split(definitions))
-    code = "".join(statement.replace("CREATE", "CREATE OR REPLACE", 1) for statement in statements)
+    statements = _STATEMENT.split(definitions)
+    rights = f"{script('closing')};\n" + "".join(each for each in statements if each.startswith("GRANT "))
+    code = "".join(each.replace("CREATE", "CREATE OR REPLACE", 1) for each in filter(_REPLACEABLE.match, statements))
+    definitions, code = f"{definitions}\n;{rights}", f"{code}\n;{rights}"
     digest = hashlib.sha256(code.encode()).hexdigest()
     migrations = _migrations(schema)
     release = [int(part) for part in re.findall(r"\d+", metadata.version("siteswitch"))[:3]]

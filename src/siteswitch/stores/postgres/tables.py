@@ -30,6 +30,7 @@ _FORMAT = 1
 _SCHEMA = "siteswitch_tables"
 _SCRIPTS = (
     "tables",
+    "access",
     "sequences",
     "watching",
     "capture",
@@ -40,13 +41,14 @@ _SCRIPTS = (
     "adopt",
     "releasing",
     "altering",
+    "grants",
 )
 # These functions run in the application's sessions too, whose settings must change no value's text, nor the SQL.
 _SETTINGS = """
     SET TimeZone = UTC SET DateStyle = 'ISO, YMD' SET IntervalStyle = postgres SET extra_float_digits = 1
     SET bytea_output = hex SET lc_monetary = 'C' SET search_path = siteswitch_tables, siteswitch, pg_temp
     SET quote_all_identifiers = off SET array_nulls = on SET xmloption = content SET standard_conforming_strings = on
-    SET transform_null_equals = off
+    SET transform_null_equals = off SET row_security = off
     SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off
     SET enable_hashjoin = off SET enable_mergejoin = off SET jit = off"""
 _HELD, _DUE, _RELEASED = "generation of adoptions", "generation of adoptions that is due", "released "
@@ -85,6 +87,7 @@ _RESTORED = "its database was restored to before a table was adopted or let go"
 
 def _script(*names: str) -> str:
     text = script(*(f"adopted/{name}" for name in names))
+    text = text.replace("THE POLICIES", f"({script('adopted/policies').strip()})")
     shape = script("adopted/shape").strip()
     return text.replace("WITH SETTINGS", _SETTINGS).replace("THE SHAPE", f"({shape})").replace("IS OUTDATED", _OUTDATED)
 
@@ -176,6 +179,9 @@ class Tables:
                   UNION SELECT format('`GRANT %s TO %I`', relowner::regrole, current_user)
                   FROM pg_class WHERE oid = ANY ($1) AND NOT pg_has_role(relowner, 'USAGE')"""
         return [row[0] for row in await self.database.fetch(sql, oids)]
+
+    async def guard_secrets(self) -> dict[str, str]:
+        return {name: secret for name, secret in await self.database.fetch(f"TABLE {_SCHEMA}.guard_secret")}  # noqa: C416
 
     async def install(self) -> None:
         async with self._apart() as database:

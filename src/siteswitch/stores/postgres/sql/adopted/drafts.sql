@@ -3,6 +3,7 @@
 
 CREATE FUNCTION keep_drafts() RETURNS void LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
 BEGIN
+    PERFORM expect_owner();
     PERFORM pg_advisory_xact_lock(21335, -20);
     IF (SELECT writable FROM fence) THEN
         RAISE 'This site has become the writer. Run the migration again.';

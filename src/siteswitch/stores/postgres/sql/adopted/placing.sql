@@ -254,13 +254,14 @@ BEGIN
             IF EXISTS (SELECT FROM pg_class WHERE oid = of) THEN  -- Nobody can add a trigger behind this lock.
                 EXECUTE format('LOCK %s IN ROW EXCLUSIVE MODE', of);
             END IF;
+            INSERT INTO pending VALUES ('fitting', of_kind);
             enabling := silence(of);
             WITH tried AS (DELETE FROM unplaced u USING unnest(names) n WHERE (u.kind, u.name) = (of_kind, n) RETURNING u.*)
             SELECT array_agg(state ORDER BY name) INTO states_before FROM tried;
             images := ARRAY(SELECT (SELECT head_image(of_kind, name)) FROM unnest(names) name);
             IF (SELECT whole AND NOT copied FROM adopted WHERE kind = of_kind) THEN
                 images := ARRAY(
-                    SELECT CASE WHEN head_version(of_kind, r.name) IS NOT NULL THEN r.image
+                    SELECT CASE WHEN EXISTS (SELECT FROM heads WHERE key = key_of(of_kind, r.name) OFFSET 0) THEN r.image
                            ELSE (SELECT b.image FROM befores b WHERE (b.kind, b.name) = (of_kind, r.name)) END
                     FROM unnest(names, images) r (name, image));
             END IF;
@@ -271,6 +272,7 @@ BEGIN
             WITH misfits AS (INSERT INTO unplaced SELECT * FROM fit(of_kind, names, images) RETURNING *)
             SELECT array_agg(state ORDER BY name) INTO states_after FROM misfits;
             EXECUTE enabling;
+            DELETE FROM pending WHERE xid = pg_current_xact_id() AND what = 'fitting';
             PERFORM pass_numbers(of_kind, names);
             -- Trying rows again in vain is no reason to refuse the application's transactions.
             IF (cardinality(states_before) = cardinality(names) AND states_before = states_after) IS NOT TRUE THEN

@@ -8,7 +8,11 @@ WITH tables AS (
     WHERE classid = 'pg_class'::regclass AND deptype IN ('a', 'i')
 )
 SELECT name, t.oid,
-    THE SHAPE AS definition,
+    THE SHAPE || THE POLICIES || ARRAY(
+        SELECT DISTINCT format('a grant of %s%s to %s', privilege_type, part, coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC'))
+        FROM (SELECT '', t.relacl UNION ALL SELECT ' on ' || attname::text COLLATE "default", attacl FROM pg_attribute
+              WHERE attrelid = t.oid AND NOT attisdropped) parts (part, rights), aclexplode(rights)
+        WHERE grantee <> t.relowner AND pg_get_userbyid(grantee) <> current_user) AS definition,
     ARRAY(SELECT concat_ws(' ', attname, format_type(atttypid, atttypmod), CASE WHEN attnotnull THEN 'not null' END,
                            (SELECT 'of ' || string_agg(quote_literal(enumlabel), ', ' ORDER BY enumsortorder)
                             FROM pg_enum WHERE enumtypid = atttypid),
@@ -41,6 +45,8 @@ SELECT name, t.oid,
          'has a column of type oid or lo, and large objects are not copied. Keep the bytes in bytea, or as files.'),
         (EXISTS (SELECT FROM pg_rewrite WHERE ev_class = t.oid AND ev_enabled IN ('A', 'R')),
          'has a rule that is ENABLE ALWAYS or ENABLE REPLICA. Run ALTER TABLE ... ENABLE RULE, or drop it.'),
+        (EXISTS (SELECT FROM pg_subscription_rel WHERE srrelid = t.oid),
+         'is fed by a subscription, whose changes bypass the guard. Take it out of the subscription, or leave it out.'),
         (relpersistence = 'u', 'is unlogged, so a crash empties it. Set it LOGGED, or leave it out.'),
         (EXISTS (SELECT FROM pg_constraint WHERE conrelid = t.oid
                  AND (contype = 'x' AND condeferrable OR contype = 'f' AND conperiod)),

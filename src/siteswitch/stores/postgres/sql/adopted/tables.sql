@@ -4,9 +4,7 @@
 --
 -- The settings of each function that is called from outside are filled in by tables.py.
 -- Advisory locks, after those of ../locks.sql:  -20 placing rows,  -21 removals,  -22 setting a sequence.
--- -24 is only ever shared, and marks a transaction that has tried to write.
-
-GRANT USAGE ON SCHEMA siteswitch_tables TO PUBLIC;
+-- -24 and -25 are only ever shared. They mark a transaction that has tried to write, or to delete: it cannot give them back.
 
 -- Adopted buckets are here too, with no relation. So are the tables that the other site observes, which this one lacks.
 CREATE TABLE adopted (
@@ -55,6 +53,8 @@ CREATE INDEX ON drawn (sequence, number);
 -- What each open transaction has left to do. As a table, it follows savepoints.
 --   changed, observed  the application changed a row; or a table that is only observed, and `name` says how
 --   arrived, removed   a head changed by other means; the kind's token must change
+--   fitting            the harness itself is changing the kind's table
+--   notes, numbers     `name` has the JSON that the transaction's rows will carry
 --   watch              its trigger runs `finish`
 CREATE UNLOGGED TABLE pending (
     what text NOT NULL,
@@ -187,5 +187,5 @@ $$;
 CREATE FUNCTION head_version(kind text, name text) RETURNS bigint LANGUAGE plpgsql STABLE SECURITY DEFINER
 WITH SETTINGS AS $$
 BEGIN
-    RETURN (SELECT version FROM heads WHERE key = key_of(kind, name));
+    RETURN (SELECT version FROM heads WHERE key = key_of(kind, name) AND sees_every_row(kind));
 END $$;

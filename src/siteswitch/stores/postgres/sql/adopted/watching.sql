@@ -20,7 +20,7 @@ CREATE FUNCTION description(of regclass) RETURNS jsonb LANGUAGE plpgsql STABLE W
 BEGIN
     RETURN (
         SELECT jsonb_build_object(
-            'shape', md5(of::text || THE SHAPE::text), 'key', c.key, 'table', t.oid,
+            'shape', md5(of::text || THE SHAPE::text), 'policies', md5(THE POLICIES::text), 'key', c.key, 'table', t.oid,
             'columns', c.numbers, 'key_columns', c.key_numbers,
             'storage', jsonb_build_object('file', relfilenode, 'columns', c.changes, 'key_columns', c.key_changes))
         FROM pg_class t, LATERAL (
@@ -48,7 +48,7 @@ RETURN (verified->('rewritten_' || part) = 'true' OR verified->'table' = present
 CREATE VIEW changes AS
 SELECT kind, relation, present, rekeyed,
        rekeyed OR verified IS NOT NULL AND verified->'shape' IS DISTINCT FROM present->'shape'
-       OR is_rewritten(verified, present, 'columns') AS changed
+       OR (verified->>'policies' <> present->>'policies') IS TRUE OR is_rewritten(verified, present, 'columns') AS changed
 FROM adopted, description(relation) present, is_rewritten(verified, present, 'key_columns') rekeyed
 WHERE enforced AND relation IS NOT NULL;
 
@@ -75,6 +75,7 @@ BEGIN
                 'rewritten_columns', is_rewritten(c.verified, c.present, 'columns'),
                 'rewritten_key_columns', is_rewritten(c.verified, c.present, 'key_columns'));
         END IF;
+        noted := noted || jsonb_build_object('policies', coalesce(c.verified->'policies', c.present->'policies'));
         IF EXISTS (SELECT FROM unwatched WHERE kind = c.kind) THEN  -- It may be put back with no trace.
             noted := noted || '{"rewritten_columns": true, "unwatched": true}';
         END IF;
@@ -124,15 +125,18 @@ BEGIN
 END $$;
 
 -- The guard calls this in each transaction that has written. Its locks say which tables and sequences it has touched.
--- Returns why it must not commit, if so, and `rekeyed` for each of those tables that has changed.
-CREATE FUNCTION vet_commit(OUT refusal text, OUT unverified text) LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
+-- Returns why it must not commit, if so, `rekeyed` for each of those tables that has changed, and whether it ran a DELETE.
+CREATE FUNCTION vet_commit(OUT refusal text, OUT unverified text, OUT deletes boolean) LANGUAGE plpgsql SECURITY DEFINER
+WITH SETTINGS AS $$
 DECLARE
     written regclass[];
     altered regclass[];
 BEGIN
     SELECT array_agg(relation) FILTER (WHERE mode = 'RowExclusiveLock'),
-           array_agg(relation) FILTER (WHERE mode IN ('ShareRowExclusiveLock', 'AccessExclusiveLock'))
-    INTO written, altered FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation';
+           array_agg(relation) FILTER (WHERE mode IN ('ShareRowExclusiveLock', 'AccessExclusiveLock') AND locktype = 'relation'),
+           bool_or(locktype = 'advisory')
+    INTO written, altered, deletes FROM pg_locks
+    WHERE pid = pg_backend_pid() AND (locktype = 'relation' OR (locktype, classid, objid) = ('advisory', 21335, (-25)::oid));
     SELECT format(CASE WHEN has_parent THEN '%s is a partition or a child table, whose changes are not copied. Detach it.'
                   ELSE 'The triggers that copy %s to the other site have been disabled. Run `siteswitch adopt`.' END,
                   substr(kind, 7))

@@ -1,0 +1,11 @@
+-- What the application's sessions may call. The installer revokes all the rest. No role gains anything by these: each
+-- tells only of the caller's own transaction, or checks who calls. Anyone can SET a setting, so none is taken as evidence.
+
+GRANT USAGE ON SCHEMA siteswitch_tables TO PUBLIC;
+-- For the caller's own transaction. An owner needs `capture` to restore a table from a dump.
+GRANT EXECUTE ON FUNCTION challenge, hand_over, began_in_time, vet_commit, note_changes, capture TO PUBLIC;
+-- With the guard's proof.
+GRANT EXECUTE ON FUNCTION note, note_files, rows_to_carry, add_revisions, seal_rows TO PUBLIC;
+-- For a table's owner, or one who sees every row.
+GRANT EXECUTE ON FUNCTION keep_drafts, take_heads, take_writers_rows, latest_note, other_changes, used_tables, written_since,
+    head_version TO PUBLIC;

@@ -1,0 +1,23 @@
+DROP FUNCTION IF EXISTS checked_rows, vet_commit, note(text, text, jsonb), note_files(jsonb), rows_to_carry(integer, bigint),
+    add_revisions(bigint, integer), seal_rows(bigint, integer, bigint, bigint, boolean);
+DROP TABLE IF EXISTS guard_secret;  -- It outlasts `pg_restore --clean` of an earlier dump.
+CREATE TABLE guard_secret AS SELECT gen_random_uuid()::text AS name, gen_random_uuid()::text AS secret;
+-- The triggers lose their condition on a setting. One that has been disabled stays so, as evidence.
+DO $$
+DECLARE
+    t record;
+BEGIN
+    FOR t IN SELECT tgname AS name, tgrelid::regclass AS of, tgenabled AS mode, pg_get_triggerdef(oid) AS definition
+             FROM pg_trigger WHERE tgfoid = 'siteswitch_tables.capture'::regproc AND tgqual IS NOT NULL
+             AND tgname <> 'siteswitch_applied'
+    LOOP
+        EXECUTE 'CREATE OR REPLACE' || substr(regexp_replace(t.definition, ' WHEN \(\(current_setting\(.*? EXECUTE ', ' EXECUTE '), 7);
+        EXECUTE format('ALTER TABLE %s %s TRIGGER %I', t.of, CASE t.mode
+                       WHEN 'A' THEN 'ENABLE ALWAYS' WHEN 'R' THEN 'ENABLE REPLICA' WHEN 'O' THEN 'ENABLE' ELSE 'DISABLE' END, t.name);
+        IF t.name = 'siteswitch_insert' THEN
+            EXECUTE format('CREATE OR REPLACE TRIGGER siteswitch_applied AFTER INSERT OR UPDATE OR DELETE ON %s FOR EACH ROW
+                            WHEN (current_query() IS NULL) %s; ALTER TABLE %1$s ENABLE REPLICA TRIGGER siteswitch_applied',
+                           t.of, substring(t.definition FROM 'EXECUTE FUNCTION .*'));
+        END IF;
+    END LOOP;
+END $$;

@@ -1,0 +1,224 @@
+"""No role gains anything by an adoption. The tests share a lab, in order, which begins as one of 0.6.0."""
+
+import asyncio
+import contextlib
+import shutil
+import subprocess
+import sys
+
+import asyncpg
+import pytest
+
+from siteswitch_lab import configs
+from siteswitch_lab.lab import Lab
+
+SITES = ("east", "west")
+HARNESS = configs.PLAIN_USER
+USERS = ("guest", "clerk", "reporter", "shop")
+SCHEMA = f"""
+    {"".join(f"CREATE USER {user} PASSWORD 'secret';" for user in USERS)}
+    GRANT pg_read_all_data, pg_write_all_data TO reporter; GRANT shop TO {HARNESS}; ALTER ROLE {HARNESS} SUPERUSER;
+    GRANT CREATE ON SCHEMA public TO shop; SET ROLE shop;
+    CREATE TABLE app_users (token text PRIMARY KEY, password text, visits int);
+    INSERT INTO app_users VALUES ('hidden token', 'hidden password', 0);
+    GRANT UPDATE (visits) ON app_users TO clerk;
+    ALTER TABLE app_users ENABLE ROW LEVEL SECURITY; CREATE POLICY clerks ON app_users TO clerk USING (true);
+    CREATE TABLE app_posts (id int PRIMARY KEY)"""
+OURS = "::regnamespace::text LIKE 'siteswitch%'"
+FOR_ANYONE = {"challenge", "hand_over", "began_in_time", "vet_commit", "note_changes", "head_version", "capture"}
+FOR_OWNERS = {
+    *("keep_drafts", "take_heads", "take_writers_rows", "latest_note", "other_changes", "used_tables", "written_since")
+}
+SAMPLES = {"text": "'table:app_users'", "text[]": "'{app_users}'", "bigint": "1", "integer": "1", "boolean": "true"}
+
+
+@pytest.fixture(scope="module")
+def module_lab(releases, tmp_path_factory):
+    lab = Lab(tmp_path_factory.mktemp("lab"))
+    try:
+        options = ("--web=1", "--no-superuser", "--no-content", "--dir", lab.folder.path)
+        subprocess.run([sys.executable, "-m", "siteswitch", "lab", "up", *options], env=releases("0.6.0"), check=True)
+        yield lab
+    finally:
+        lab.down()
+        for part in ("data", "copies"):
+            shutil.rmtree(lab.folder.path / part, ignore_errors=True)
+
+
+@pytest.fixture(params=["NOSUPERUSER", "SUPERUSER"])
+async def _either_harness(app, request):
+    await app.everywhere(f"ALTER ROLE {HARNESS} {request.param}")
+
+
+@contextlib.asynccontextmanager
+async def session(app, user, site=None):
+    connection = await asyncpg.connect(app.login(site or app.writer)[0], user=user, password="secret")
+    try:
+        yield connection
+    finally:
+        connection.terminate()
+
+
+async def write(app, sql, user="shop"):
+    async with app.guard() as opened, session(app, user) as connection, opened.transaction(connection):
+        return await connection.execute(sql)
+
+
+async def attempt(connection, sql):
+    """The rows or the error, or None if it was refused for want of a right. It changes nothing."""
+    await connection.execute("BEGIN")
+    try:
+        return await connection.fetch(sql)
+    except asyncpg.PostgresError as error:
+        return None if isinstance(error, asyncpg.InsufficientPrivilegeError) else error
+    finally:
+        await connection.execute("ROLLBACK")
+
+
+async def open_parts(app, site):
+    """Tries each function, table, view and sequence of the harness as each user. Returns what let one in wrongly."""
+    functions = await app.rows(
+        site,
+        f"""SELECT pronamespace::regnamespace::text, proname, proargtypes::regtype[]::text[]
+            FROM pg_proc WHERE pronamespace{OURS}""",
+    )
+    relations = await app.rows(
+        site,
+        f"""SELECT oid, oid::regclass::text, relkind = 'S' OR reloptions @> '{{security_invoker=true}}'
+            FROM pg_class WHERE relnamespace{OURS} AND relkind NOT IN ('i', 'I', 'c')""",
+    )
+    assert functions
+    assert relations
+    found = set()
+    for user in USERS:
+        async with session(app, user, site) as connection:
+            for schema, name, types in functions:
+                arguments = ", ".join(f"{SAMPLES.get(each, 'NULL')}::{each}" for each in types)
+                answer = await attempt(connection, f"SELECT {schema}.{name}({arguments})::text")
+                allowed = name in FOR_ANYONE or (user == "shop" and name in FOR_OWNERS)
+                if answer is not None and (not allowed or (user != "shop" and "hidden" in str(answer))):
+                    found.add((user, name))
+            for oid, name, holds_no_rows in relations:
+                if user == "reporter" and holds_no_rows:  # A counter, or a view with its reader's own rights.
+                    continue
+                changes = f"SELECT has_table_privilege({oid}, 'INSERT, UPDATE, DELETE, TRUNCATE, TRIGGER, MAINTAIN')"
+                rows = await attempt(connection, f"SELECT FROM {name}")
+                if (isinstance(rows, list) and rows) or (user != "reporter" and await connection.fetchval(changes)):
+                    found.add((user, name))
+    return found
+
+
+async def test_the_upgrade_closes_what_the_release_left_open(app, releases):
+    await app.everywhere(SCHEMA)
+    app.configure('\n[adopt]\ntables = ["app_*"]\n')
+    subprocess.run(app.command("--overwrite-standby"), env=releases("0.6.0"), check=True)
+    assert await open_parts(app, "east") >= {("guest", "note_files"), ("reporter", "siteswitch.revisions")}
+    for role in ("keeper", "auditor", "scribe", "controller", "web"):
+        app.lab.restart(*(node.name for node in app.lab.nodes(role=role)))
+    await app.until(lambda: write(app, "UPDATE app_users SET visits = 1", "clerk"))
+    assert await app.agree("app_users") == ['("hidden token","hidden password",1)']
+    app.switch()
+    assert [await open_parts(app, site) for site in SITES] == [set(), set()]
+
+
+async def test_default_privileges_neither_open_the_schema_nor_stop_the_application(app):
+    app.must("adopt", "--remove")
+    defaults = f"ALTER DEFAULT PRIVILEGES FOR ROLE {HARNESS}"
+    await app.everywhere(
+        f"""{defaults} REVOKE EXECUTE ON FUNCTIONS FROM PUBLIC; {defaults} GRANT EXECUTE ON FUNCTIONS TO guest;
+            {defaults} GRANT ALL ON TABLES TO shop; {defaults} GRANT ALL ON SEQUENCES TO shop"""
+    )
+    app.must("adopt", "--overwrite-standby")
+    await app.until(lambda: write(app, "UPDATE app_users SET visits = 2", "clerk"))
+    assert await app.agree("app_users") == ['("hidden token","hidden password",2)']
+
+
+@pytest.mark.usefixtures("_either_harness")
+async def test_no_part_of_the_schemas_lets_a_user_in(app):
+    assert [await open_parts(app, site) for site in SITES] == [set(), set()]
+    for user in USERS:
+        async with session(app, user) as connection:
+            version = await connection.fetchval(
+                "SELECT siteswitch_tables.head_version('table:app_users', 'hidden token')"
+            )
+            assert bool(version) == (user == "shop")
+
+
+@pytest.mark.usefixtures("_either_harness")
+async def test_no_setting_opens_the_fence(app):
+    used = rf"""SELECT DISTINCT (regexp_matches(prosrc, 'current_setting\(''(siteswitch\.\w+)', 'g'))[1]
+                FROM pg_proc WHERE pronamespace{OURS}"""
+    names = [name for (name,) in await app.rows("east", used)] + ["siteswitch.watched"]
+    settings = [f"SET LOCAL {name} = {value};" for value in ("off", "on") for name in names]
+    for site in SITES:
+        for user in ("clerk", "shop"):
+            async with session(app, user, site) as connection:
+                for setting in (*settings, "".join(settings), "RESET ALL;"):
+                    with pytest.raises(asyncpg.PostgresError, match="siteswitch refuses"):
+                        await connection.execute(f"{setting} UPDATE app_users SET visits = 9; {setting}")
+
+
+async def test_no_setting_hides_a_delete_from_the_guard(app):
+    async with session(app, "shop") as connection:
+        for sql, deletes in (("UPDATE app_posts SET id = 0", False), ("DELETE FROM app_posts", True)):
+            await connection.execute(f"BEGIN; {sql}; RESET ALL; SET siteswitch.deletes = off")
+            assert await connection.fetchval("SELECT deletes FROM siteswitch_tables.vet_commit()") is deletes
+            await connection.execute("ROLLBACK")
+
+
+async def test_a_proof_serves_one_purpose_in_one_transaction(app):
+    async with app.guard() as opened, session(app, "guest") as connection:
+        read = "SELECT siteswitch_tables.rows_to_carry(1, 1, $1)"
+        for purpose, between in (("note", "SELECT"), ("read", "ROLLBACK AND CHAIN")):
+            await connection.execute("BEGIN")
+            proofs = await opened.transactions.proofs(await connection.fetchval("SELECT siteswitch_tables.challenge()"))
+            await connection.execute(read, proofs.of("read"))
+            await connection.execute(between)
+            with pytest.raises(asyncpg.InsufficientPrivilegeError, match="only from its guard"):
+                await connection.execute(read, proofs.of(purpose))
+            await connection.execute("ROLLBACK")
+
+
+async def test_a_table_of_ones_own_cannot_pass_for_an_adopted_one(app):
+    borrowed = """CREATE TEMP TABLE app_users (token text PRIMARY KEY);
+                  CREATE TRIGGER t AFTER INSERT ON app_users REFERENCING NEW TABLE new_rows
+                  EXECUTE FUNCTION siteswitch_tables.capture('table:app_users', 't');
+                  INSERT INTO app_users VALUES ('hidden token')"""
+    with pytest.raises(asyncpg.InsufficientPrivilegeError, match="triggers of another table"):
+        await write(app, borrowed, "guest")
+
+
+@pytest.mark.parametrize(
+    ("change", "named"),
+    [
+        ("CREATE POLICY few ON app_users TO guest USING (visits > 5)", "policy"),
+        ("GRANT SELECT ON app_posts TO guest", "grant"),
+    ],
+)
+async def test_no_switch_goes_to_a_site_that_differs_in_who_sees_what(app, change, named):
+    await app.sql(app.writer, change)
+    assert "app_" in app.must_refuse("switch", "--to", app.standby)
+    assert named in str(app.adopt())
+    await app.sql(app.standby, change)
+    app.must("adopt")
+    app.switch()
+
+
+async def test_a_subscription_does_not_write_past_the_fence(app):
+    url, password = app.login(app.writer)
+    source = url.replace(f"/{configs.DATABASE}?", "/postgres?") if "?" in url else url.rpartition("/")[0] + "/postgres"
+    feed = await asyncpg.connect(source, password=password)
+    await feed.execute("CREATE TABLE public.app_posts (id int PRIMARY KEY); CREATE PUBLICATION feed FOR ALL TABLES")
+    await feed.execute("SELECT pg_create_logical_replication_slot('feed', 'pgoutput')")
+    await app.sql(
+        app.writer,
+        f"""CREATE SUBSCRIPTION feed CONNECTION '{source.replace("@", f":{password}@")}' PUBLICATION feed
+            WITH (create_slot = false, copy_data = false, disable_on_error)""",
+    )
+    await feed.execute("INSERT INTO public.app_posts VALUES (77)")
+    await feed.close()
+    ended = """SELECT 'refused' FROM pg_subscription WHERE subname = 'feed' AND NOT subenabled
+               UNION SELECT 'written' FROM app_posts WHERE id = 77"""
+    assert await app.until(lambda: app.rows(app.writer, ended)) == [("refused",)]
+    assert "fed by a subscription" in str(await asyncio.to_thread(app.adopt))
+    await app.sql(app.writer, "DROP SUBSCRIPTION feed")
