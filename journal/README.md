@@ -166,6 +166,7 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [check-of-the-basis](check-of-the-basis.md) | An independent check of the repair |
 | [bursts](bursts.md) | Disasters that meet bursts of resends |
 | [check-of-0.6.0](check-of-0.6.0.md) | The last independent check of the promises |
+| [check-of-operations](check-of-operations.md) | An independent check of restores, hooks and the upgrade to 0.6.1 |
 | [check-as-a-user](check-as-a-user.md) | An independent check as a new user and an operator |
 | [long-checks](long-checks.md) | How far the drills and the earlier bugs' scripts got |
 | [changed-tests-of-0.6.0](changed-tests-of-0.6.0.md) | Which changed tests are as strict, and which are not |
