@@ -65,7 +65,8 @@ class Lorewiki(http.Front):
             receipt = await self.guard.put(kind, name, data=data, body=body, links=links, **terms)
             status = 201 if receipt.created else 200
         headers = {"ETag": http.etag(receipt.version), "Lorewiki-Epoch": str(epoch_of(receipt.version))}
-        return web.Response(status=status, headers=headers | ({"Lorewiki-Bare": "1"} if receipt.bare else {}))
+        marks = {"Lorewiki-Bare": receipt.bare, "Lorewiki-Carried": receipt.carried}
+        return web.Response(status=status, headers=headers | {name: "1" for name, holds in marks.items() if holds})
 
     async def _receive_page(self, request: web.BaseRequest) -> tuple[bytes, Payload, list[str]]:
         edit = await http.gather(http.receive(request, parsing.MAX_EDIT_BYTES, self.guard))

@@ -22,9 +22,12 @@ def test_the_drill_passes_with_its_pages_carried(siteswitch, tmp_path, name):
 
 
 @pytest.mark.long
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="journal/bugs/auditors-starve-a-weak-store.md")
-def test_the_auditors_catch_up_beside_writes_on_an_eighth_of_a_core(judged):
-    judged("drill", "famished-content")
+def test_the_auditors_catch_up_beside_writes_on_an_eighth_of_a_core(siteswitch, tmp_path):
+    _, result = siteswitch("drill", "famished-content", "--runs", str(tmp_path))
+    left = {promise["name"] for promise in result["promises"] if promise["verdict"] in ("fail", "inconclusive")}
+    assert left <= {"scenario"}, result
+    if left:
+        pytest.xfail("journal/bugs/auditors-starve-a-weak-store.md")
 
 
 @pytest.mark.long

@@ -23,6 +23,7 @@ DRILLS = (
     Drill("lagging-blobs", failures.lagging_blobs),
     Drill("dangling-rows", failures.dangling_rows),
     Drill("returning-deletes", failures.returning_deletes),
+    Drill("lagging-defaults", failures.lagging_defaults, lab={"carry_bytes": None}),
     Drill("long-partition", emergencies.long_partition),
     Drill("bodies-without-rows", emergencies.bodies_without_rows),
     Drill("new-writer-lost", emergencies.new_writer_lost),

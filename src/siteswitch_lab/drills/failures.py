@@ -1,6 +1,8 @@
 """The three failures that bite at scale."""
 
-from siteswitch_lab.drills.base import findings, lose_writer, repair, switch_under_load
+import time
+
+from siteswitch_lab.drills.base import findings, lose_writer, repair, stall, switch_under_load, unstall
 from siteswitch_lab.judge.trial import Trial
 
 
@@ -25,5 +27,19 @@ def returning_deletes(trial: Trial) -> None:
     """Deletes and cached edits are stranded; then the copying reverses, twice."""
     failover = lose_writer(trial, 8, "rows", "content", "blobs", "cache", delete_share=0.25, file_share=0.2)
     trial.premise(findings(trial, failover)["resurrected"] >= 5, "five deletes that had not arrived")
+    repair(trial)
+    switch_under_load(trial)
+
+
+def lagging_defaults(trial: Trial) -> None:
+    """No store's changes arrive and the writer dies; each carried put is read back before anyone can replace it."""
+    stores = ("rows", "content", "blobs", "cache")
+    with trial.load(delete_share=0.1, file_share=0.2):
+        time.sleep(3)
+        stall(trial, *stores)
+        time.sleep(8)
+        trial.fault("kill", trial.writer)
+    trial.survey(trial.failover())
+    unstall(trial, *stores)
     repair(trial)
     switch_under_load(trial)

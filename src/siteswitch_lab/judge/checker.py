@@ -5,6 +5,7 @@ import gc
 from siteswitch_lab.judge.checks import (
     adopted,
     answers,
+    carried,
     conflicts,
     deletes,
     effects,
@@ -27,7 +28,7 @@ def judge(record: Record) -> list[Verdict]:
     try:
         history, ledger = History(record), Ledger()
         promises = fence, switches, refusals, reports, findings, deletes, answers, freshness, effects, repair
-        for module in (*promises, conflicts, status, adopted):
+        for module in (*promises, carried, conflicts, status, adopted):
             module.check(history, ledger)
     finally:
         gc.enable()

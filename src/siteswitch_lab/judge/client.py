@@ -116,7 +116,7 @@ class Client:
             url = self._url(call) if self._target.balancers or str(url.origin()) in self._target.absent else url
             call.redirects += 1
         if call.acknowledged and (epoch := answer.get("Lorewiki-Epoch", "")).isdecimal():
-            call.epoch, call.bare = int(epoch), "Lorewiki-Bare" in answer
+            call.epoch, call.bare, call.carried = int(epoch), "Lorewiki-Bare" in answer, "Lorewiki-Carried" in answer
         elif call.acknowledged:
             call.flaw = "an acknowledgement with no Lorewiki-Epoch"
 

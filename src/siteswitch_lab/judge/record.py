@@ -74,6 +74,7 @@ class Call(msgspec.Struct, array_like=True, gc=False):
     serial: int | None = None  # What a site on adopted tables drew from a sequence for this write.
     cached_at: float | None = None  # When a Django site made the cache entry that it read.
     bare: bool = False  # The site said that none of this write's data is in the journal.
+    carried: bool = False  # The site said that all of it is.
 
     @property
     def acknowledged(self) -> bool:

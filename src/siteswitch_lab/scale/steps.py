@@ -209,10 +209,11 @@ class Steps:
             figures["compared_after_seconds"] = compared = comparing.result()
             lines = {(line.kind, line.key) for line in trial.report(failover).findings}
             figures["planted_found"] = len(lines & planted)
-            if compared:  # One that is still running has missed its target, and has claimed nothing.
+            trial.premise(bool(compared), "a comparison that ends, and so could find the planted losses")
+            if compared:
                 trial.expect(lines >= planted, "the report lists the planted losses", planted - lines)
-            self._stop_editing()
             figures |= self.wait_for_filling()
+            self._stop_editing()
         self._resume()
         with self.phases.measured("switch_back"):
             time.sleep(_SWITCHING_BEFORE_S)

@@ -125,7 +125,9 @@ class _Bursts:
         attempt = await self._clients.write(change, self._operator.writer, resend=resend)
         # A first try that its own resend has overtaken at the other site gets that one's version, as any resend would.
         others = {one.site for one in self._clients.record.attempts if one.change == change} - {attempt.site}
-        attempt.resend |= self._world.storage.committed_at.get(attempt.version) in others
+        if (storage := self._world.storage).committed_at.get(attempt.version) in others:
+            made = storage.committed[attempt.version].revision
+            attempt.resend |= made.key == change.key and (made.deleted if change.deleted else made.data == change.data)
         await self._clients._browse(change.key, self._dice.choice(SITES))
 
     # The disasters.

@@ -22,6 +22,7 @@ MOMENTS = (
     *("cache.evict", "cache.fill", "cache.reset", "blobs.put", "content.put", "blobs.remove", "casebook.record"),
 )
 """Calls right after which a process is worth killing, freezing or cutting off."""
+_AT_A_REFUSAL = 1 / len(MOMENTS)
 
 
 class LastCopy(NamedTuple):
@@ -34,6 +35,7 @@ class LastCopy(NamedTuple):
 class Faults:
     def __init__(self, world: World) -> None:
         self._world, self._dice = world, world.dice("faults")
+        self._dice_for_refusals = world.dice("ambushes at refusals")
         self._running: list[asyncio.Task[None]] = []
         self._mending_keeper = False
         self.forgetful_site = self._dice.choice(SITES)
@@ -186,6 +188,8 @@ class Faults:
 
     async def _ambush(self) -> None:
         self.ambush(self._dice.choice(MOMENTS))
+        if self._dice_for_refusals.random() < _AT_A_REFUSAL:
+            self.ambush("Settle")
 
     def ambush(self, moment: str) -> None:
         """Kill, freeze or cut off the next process that makes this call."""
