@@ -14,6 +14,7 @@ from siteswitch.adoption.files import Files
 from siteswitch.site.wiring import open_site
 from siteswitch_lab import http
 from siteswitch_lab.lab import Lab
+from siteswitch_lab.waiting import wait_for
 
 
 @pytest.fixture(scope="module")
@@ -77,6 +78,16 @@ async def retired(app, name):
         return not [row for site in ("east", "west") for row in await app.rows(site, query)]
 
     await app.until(gone, 120)
+
+
+async def test_backing_out_before_any_adopt_writes_the_changes_back(app):
+    app.configure('\n[adopt]\nbuckets.media = { site = "east", bucket = "uploads" }\n')
+    old = Old(app.lab.config().places["east"].blobs)
+    old.put("early delete", b"old")
+    await through_the_guard(app, "early delete", None)
+    await through_the_guard(app, "early upload", b"new")
+    app.must("adopt", "--remove")
+    assert (old.get("early delete"), old.get("early upload")) == (None, b"new")
 
 
 async def test_backing_out_leaves_what_old_code_did_to_files_that_were_only_read(app, old):
@@ -354,6 +365,24 @@ async def test_no_object_is_removed_because_its_file_was_given_up(app, old):
         old.delete(name)
 
 
+async def test_folder_markers_are_adopted_and_given_back(app, old):
+    old.put("users/2/", b"", Metadata={"owner": "ada"})
+    app.must("adopt")
+    old.delete("users/2/")
+    assert await served(app, "users/2/") == b""
+    app.must("adopt", "--remove")
+    assert old.s3.head_object(Bucket="uploads", Key="users/2/")["Metadata"] == {"owner": "ada"}
+
+
+async def test_headers_that_old_code_replaces_are_followed(app, old):
+    old.put("retyped", b"<b>", ContentType="text/html")
+    assert await served(app, "retyped") == b"<b>"
+    old.put("retyped", b"<b>", ContentType="text/plain")
+    app.must("adopt")
+    async with app.guard() as opened:
+        assert (await opened.get("media", "retyped")).original.headers["Content-Type"] == "text/plain"
+
+
 async def test_a_corrected_prefix_has_a_first_copy_of_its_own(app, old):
     old.put("public/banner", b"banner")
     source = '\n[adopt]\nbuckets.media = {{ site = "east", bucket = "uploads", prefix = "{}" }}\n'
@@ -380,3 +409,14 @@ async def test_adopt_needs_no_bucket_once_its_first_copy_is_finished(app, old):
     call(f"{admin}/DeleteBucket?id={call(f'{admin}/GetBucketInfo?globalAlias=uploads')['id']}", {})
     app.must("adopt")
     assert await served(app, "untouched") == b"stays"
+
+    # Nor does a site that is rebuilt afterwards.
+    app.lab.wipe("west-rows-0", "west-blobs-0")
+    app.lab.start("west-rows-0", "west-blobs-0")
+    app.rejoin()
+    app.must("audit")
+    wait_for(app.lab.folder, "a ready site", lambda: app.must("status")["sites"]["west"]["ready"])
+    app.switch()
+    await through_the_guard(app, "after the rebuild", b"new")
+    async with app.guard() as opened:
+        assert {"after the rebuild", "untouched"} <= {key.name for key in (await opened.keys("media")).keys}

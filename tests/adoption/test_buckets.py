@@ -202,11 +202,12 @@ async def test_an_archived_object_is_named_and_neither_it_nor_an_odd_header_hold
 async def test_objects_with_odd_names_are_adopted_under_exactly_those_names(app, config):
     signer = {"region": config.region, "key": config.access_key.reveal(), "secret": config.secret_key.reveal()}
     objects = {name: name.encode() for name in ("odd.txt/", "x//y", "x/y", "x/../z", "100% a+b\n")}
-    for name, body in (objects | {"folder/": b""}).items():
+    objects["folder/"] = b""
+    for name, body in objects.items():
         put_to_s3(config.endpoints[0].removeprefix("http://"), f"/uploads/{quote(name)}", "", body, **signer)
     app.must("adopt")
     async with app.guard(app.standby) as opened:
         assert {name: (await opened.get("media", name)).body.read() for name in objects} == objects
-        for name in ("odd.txt", "z", "folder/"):
+        for name in ("odd.txt", "z", "folder"):
             with pytest.raises(guard.NotFound):
                 await opened.get("media", name)

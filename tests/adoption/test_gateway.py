@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import os
 import subprocess
+import sys
 import urllib.error
 import urllib.request
 
@@ -257,6 +258,37 @@ async def test_a_migration_runs_at_the_standby_and_then_at_the_writer_and_counts
     [(role,)] = await app.rows("east", "SELECT id FROM roles")
     assert await app.agree("staff") == [f"(1,500,{role})", f"(2,800,{role})", f"(3,900,{role})"]
     assert await app.agree("roles", "staff_teams") == ["(1,1)", f"({role},editor)"]
+
+
+def test_no_switch_goes_to_a_site_whose_cache_cannot_be_emptied(app, gateways):
+    def is_ready():
+        return app.must("status")["sites"][app.standby]["ready"]
+
+    with redis.Redis.from_url(cache_url(app.lab, app.standby)) as cache:
+        wait_for(app.lab.folder, "a ready site", is_ready)
+        cache.execute_command("ACL", "SETUSER", "default", "-flushdb")
+        try:
+            assert "application's cache" in app.must_refuse("switch", "--to", app.standby)
+        finally:
+            cache.execute_command("ACL", "SETUSER", "default", "+flushdb")
+    wait_for(app.lab.folder, "a ready site", is_ready)
+
+
+@pytest.mark.parametrize("command", ["check --offline", "gateway --site=east --sql=127.0.0.1:0"])
+def test_a_cache_url_with_a_namespace_is_refused(app, gateways, command):
+    path, url = app.path.with_name("namespace.toml"), cache_url(app.lab, "east")
+    path.write_text(app.path.read_text().replace(url, f"{url}/2"))
+    arguments = [sys.executable, "-m", "siteswitch", "-c", path, *command.split()]
+    done = subprocess.run(arguments, capture_output=True, text=True, timeout=60)
+    assert done.returncode
+    assert "only the database's number" in " ".join(done.stderr.split())
+
+
+def test_no_probe_passes_over_a_cache_from_an_old_snapshot(app, gateways):
+    with redis.Redis.from_url(cache_url(app.lab, app.writer)) as cache:
+        for _ in range(5):
+            cache.mset({"page": "old", MARKER: "an earlier era"})
+            assert gateways.probe(app.writer, "/readable") == 503 or not cache.exists("page")
 
 
 async def test_a_new_writer_serves_neither_a_draft_nor_its_old_cache(app, gateways):

@@ -513,6 +513,23 @@ def test_a_lost_file_is_unavailable_and_so_is_a_listing_that_would_omit_it(app, 
     assert "ContentEncoding" not in media.head_object("moved/new")
 
 
+def test_stranded_bytes_that_are_kept_get_a_later_date(app, media):
+    west = through_gateway(app.lab, "west")
+    app.lab.stall("rows")
+    media.put_object("prices", Body=b"stranded")
+    for other in ("west", "witness"):
+        app.lab.cut("east", other)
+    app.fail_over()
+    west.put_object("prices", Body=b"discarded")
+    held = west.head_object("prices")["LastModified"]
+    app.lab.heal()
+    app.lab.unstall("rows")
+    app.rejoin()
+    app.must("conflicts", "resolve", "media", "prices", "--keep", "stranded")
+    app.switch()
+    assert media.read("prices", IfModifiedSince=held) == b"stranded"
+
+
 def test_first_tries_change_files_after_an_incomplete_failover(app, media):
     app.lab.kill("witness")
     down = ("--confirm-down", "east", "--confirm-down", "witness", "--accept-missed-deletes")

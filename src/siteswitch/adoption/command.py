@@ -99,6 +99,7 @@ async def remove(job: Job, names: Sequence[str]) -> None:
 async def _remove(job: Job, names: Sequence[str]) -> None:
     sites = job.sites
     known = {kind for at in sites.values() for kind in [*await at.adopted(), *(await at.standing()).unfilled]}
+    known |= job.site.config.adopt.buckets.keys()  # Guards take a bucket's changes before any `adopt` has run.
     kinds = sorted(kind for kind in known if not names or table_of(kind) in names)
     if unknown := sorted(set(names) - set(map(table_of, known))):
         raise Refusal(

@@ -7,6 +7,7 @@ from collections import Counter
 from collections.abc import AsyncIterator
 from contextlib import suppress
 from functools import partial
+from itertools import compress
 
 from siteswitch.adoption.files import File, Files, Troubles
 from siteswitch.adoption.job import Job, patiently
@@ -74,7 +75,7 @@ class FirstCopy:
         self._tally["objects"] = 0
         async for page in self._bucket.pages():
             files = await self._files.named([item.name for item in page])
-            due = list[tuple[Listed, File | None]]()
+            due, alike = list[tuple[Listed, File | None]](), list[tuple[Listed, File]]()
             for item in page:
                 file = files.get(item.name)
                 if not 1 <= len(item.name.encode()) <= MAX_NAME_BYTES:
@@ -84,6 +85,9 @@ class FirstCopy:
                     _add(sums, item.name)
                 if not (file and file.agreed_on(item.etag)):
                     due.append((item, file))
+                elif not file.changed:
+                    alike.append((item, file))
+            due += compress(alike, await each(alike, lambda one: patiently(partial(self._has_new_headers, *one)), 32))
             if due:
                 await each_by_size(due, lambda d: d[0].size, lambda d: patiently(partial(self._follow, *d)), 128)
                 await job.pace("blobs", sent)
@@ -91,6 +95,15 @@ class FirstCopy:
             self._tally["objects"] += len(page)
             job.progress(f"{self._kind}: {self._tally['objects']:,} objects listed, {self._tally['copied']:,} copied")
         return sums
+
+    async def _has_new_headers(self, item: Listed, file: File) -> bool:
+        """An ETag does not cover them, and a date shows no change that came within its second."""
+        if not (dated := [agreed for agreed in file.agreed if agreed.modified]):
+            return False
+        if self._finished and any(agreed.modified == int(item.modified) for agreed in dated):
+            return False
+        found = await self._bucket.describe(item.name)
+        return bool(found and all(agreed.headers != found.headers for agreed in dated))
 
     async def _follow(self, item: Listed, file: File | None) -> None:
         """For an object that is not the one on record."""

@@ -11,7 +11,7 @@ from siteswitch.protocol.keys import Head
 from siteswitch.protocol.objects import recorded
 from siteswitch.protocol.originals import Original
 from siteswitch.runtime.tasks import each
-from siteswitch.stores.adopted_bucket import Archived, is_regular
+from siteswitch.stores.adopted_bucket import Archived
 from siteswitch.stores.postgres.file_notes import keys_with_work
 from siteswitch.stores.wholeness import load_body
 
@@ -79,12 +79,14 @@ class GiveBack:
             if is_listed:
                 await self._bucket.delete(name)
             await self._files.agree(head.key, head.version, Original.absent(source))
-        elif not (is_listed or is_regular(name)):
+        elif not (is_listed or await self._bucket.can_create(name, head.body.size)):
             self._troubles.note(_MISNAMED, name)
         elif payload := await load_body(self._job.site.stores, (head.key, head.version), head.body):
             headers = await self._headers(file.head)
             etag = await self._bucket.write(name, payload, headers)
-            await self._files.agree(head.key, head.version, Original(source, etag, headers))
+            stored = await self._bucket.describe(name)
+            agreed = stored if stored and stored.etag == etag else Original(source, etag, headers)
+            await self._files.agree(head.key, head.version, agreed)
         elif (newer := (await self._files.named([name])).get(name)) and newer.head.version > head.version:
             await self._give_back(newer)
         else:

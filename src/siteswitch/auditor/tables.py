@@ -8,6 +8,8 @@ from functools import partial
 from siteswitch.guard.errors import GuardError
 from siteswitch.guard.file_changes import HEAD_START_S, FileChanges
 from siteswitch.protocol.keys import Key
+from siteswitch.protocol.originals import BEACONS, FINISHED, GIVEN_BACK, beacon_of
+from siteswitch.protocol.transactions import TABLE
 from siteswitch.recovery.repair.means import repair_writer
 from siteswitch.replication import adoptions
 from siteswitch.runtime.tasks import each
@@ -25,6 +27,7 @@ def duties(site: Site) -> Iterator[tuple[str, Callable[[], Awaitable[None]], flo
         yield "watching the tables' definitions", partial(_watch, site, tables), 0.5
         yield "catching up with adoptions", partial(adoptions.catch_up, site, tables), 0.5
         yield "following the other site's sequences", partial(adoptions.take_numbers, site), 2
+        yield "following the other site's buckets", partial(_follow_buckets, site), 3
         yield "finishing the changes of files", partial(_finish_file_changes, site, tables), 1
 
 
@@ -42,6 +45,19 @@ async def _watch(site: Site, tables: Tables) -> None:
         await adoptions.announce(site, tables)
         if changed := list(site.journal.state.adoptions.changed):
             await tables.call("note_changes_at", changed, site.journal.tip.last)
+
+
+async def _follow_buckets(site: Site) -> None:
+    """A site that was rebuilt gets an adopted bucket's files back with all others, and its beacons in this way."""
+    if site.journal.state.sites[site.peer_name].standing != "member" or not (theirs := site.peer.tables()):
+        return
+    for kind, adopted in (await theirs.adopted()).items():
+        if adopted.whole and not kind.startswith(TABLE):
+            here, there = (stores.cells[0].bodies["blobs"] for stores in (site.stores, site.peer))
+            newest = max([await here.beacon(beacon_of(kind, ending)) for ending in (FINISHED, GIVEN_BACK)])
+            if await there.beacon(beacon_of(kind, FINISHED)) > newest:
+                for name in (beacon_of(kind, ending) for ending in BEACONS):
+                    await here.set_beacon(await there.beacon(name), name)
 
 
 async def _finish_file_changes(site: Site, tables: Tables) -> None:

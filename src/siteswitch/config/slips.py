@@ -6,9 +6,11 @@ Only `check` looks for these: a file that serves one purpose, such as an operato
 from collections.abc import Iterator
 
 from siteswitch.config import Config
+from siteswitch.config.cache_urls import unclear_urls
 
 
 def slips(config: Config) -> Iterator[str]:
+    yield from unclear_urls(config)
     users: dict[object, str] = {}
     for name, place in config.places.items():
         parts = {"scribes": place.scribes, "auditors": place.auditors, "controllers": place.controllers}

@@ -117,7 +117,7 @@ class _Probes(Front):
     async def _probe(self, request: web.BaseRequest) -> web.StreamResponse:
         response = await super()._probe(request)
         if isinstance(self.guard, CacheEmptyingGuard) and request.path != "/metrics":
-            await self.guard.expect_read()  # A request that the cache answers never comes to the gateway.
+            await self.guard.expect_no_old_entries()
         return response
 
     async def route(self, request: web.BaseRequest) -> web.StreamResponse:

@@ -10,7 +10,7 @@ import os
 import random
 import socket
 import zlib
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 
 from msgspec.structs import replace
@@ -37,6 +37,10 @@ _ROLL_CALL_S = 0.5
 _SCRIBE = "scribe"
 
 
+def _blockers(problems: list[Problem]) -> list[Problem]:
+    return [replace(problem, severity="blocker") for problem in problems]
+
+
 class Health:
     def __init__(self, site: Site, writer: Writer, holder_name: str, cells: Callable[[], Sequence[int]]) -> None:
         """`cells` gives those that the process calls its own, if any."""
@@ -50,6 +54,7 @@ class Health:
         }
         self._scribe = Latest(site.tasks, self._ask_scribe)
         self._anew = Latest(site.tasks, self._try_new_connection)
+        self._needs: list[Latest[list[Problem]]] = []
         self._watching, self._started_at = False, clock.now()
         self._name = f"{socket.gethostname()}:{os.getpid()}/{zlib.crc32(holder_name.encode()):08x}"
         self._introspection = Introspection(site.config, self._name, site.name, "guard", site.network, site.tasks)
@@ -59,6 +64,14 @@ class Health:
             for name in self._controllers
         ]
 
+    def need(self, name: str, what: str, trial: Callable[[], Awaitable[object]]) -> None:
+        """Something besides the stores, without which this process could not serve after a move."""
+
+        async def ask() -> list[Problem]:
+            return _blockers(await attempt(f"{self._site.name} {name}", what, trial()))
+
+        self._needs.append(Latest(self._site.tasks, ask))
+
     def watch(self) -> None:
         """Keep trying the stores from now on."""
         if not self._watching:
@@ -67,6 +80,8 @@ class Health:
 
     async def _look_again(self) -> None:
         await self._look("write", self._cells())
+        for need in self._needs:
+            await need.get(_AGAIN_S["read"])
         if self._anew.value:
             await self._anew.get(_AGAIN_S["read"])
 
@@ -130,7 +145,7 @@ class Health:
             found = await attempt(f"{site.name} rows {cell}", "new connection", stores.rows[cell].try_write())
         finally:
             site.tasks.spawn(stores.close())
-        return [replace(problem, severity="blocker") for problem in found]
+        return _blockers(found)
 
     async def _ask_scribe(self) -> list[Problem]:
         async def ask() -> None:
@@ -153,6 +168,7 @@ class Health:
                     await self._scribe.get(0)  # A switch is near, and must not wait for every guard to connect.
                     looking = self._look("write", self._cells(), LIMIT_S + 1, now=True)
                     trials = {self._site.tasks.spawn(looking), self._site.tasks.spawn(self._anew.fresh())}
+                    trials |= {self._site.tasks.spawn(need.fresh()) for need in self._needs}
                 if trials:
                     _, trials = await asyncio.wait(trials, timeout=_ROLL_CALL_S)
                 answered = roll_call
@@ -163,6 +179,7 @@ class Health:
         mine = {part.name for part in self._parts if any(index in self._cells() for index in part.indexes)}
         found = (each for (_, name), latest in self._found.items() if name in mine for each in latest.value or ())
         process.problems = list({problem.where: problem for problem in (*(self._anew.value or ()), *found)}.values())
+        process.problems += (problem for need in self._needs for problem in need.value or ())
         state, lapsed_s = self._holder.state, clock.now() - max(self._holder.serves_until, self._started_at)
         process.problems += readiness.of_lease(self._site.name, state, lapsed_s)
         return process

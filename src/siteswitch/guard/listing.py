@@ -2,12 +2,14 @@
 nothing from a database that may have gone backwards."""
 
 import re
+from functools import partial
 from itertools import takewhile
 
 from msgspec import Struct
 
 from siteswitch.guard.collected import expect_all_listed
 from siteswitch.guard.errors import InvalidRequest, Unavailable, asking_the_database
+from siteswitch.guard.first_copies import is_finished, read_beacons
 from siteswitch.guard.lease import Lease
 from siteswitch.protocol.keys import Head
 from siteswitch.protocol.versions import Version
@@ -47,7 +49,7 @@ async def list_keys(site: Site, lease: Lease, kind: str, after: str, limit: int)
         await lease.regain()
     shard = int(place[1])
     with asking_the_database():
-        await _expect_all_files(site, kind)
+        await _expect_all_files(site, lease, kind)
         if lease.holder.may_lack_revisions:
             await expect_all_listed(site.stores, lease.holder, shard, kind)
         scanned, live = await _page(site, lease, shard, (kind, bytes.fromhex(place[2]).decode(errors="replace")), limit)
@@ -57,10 +59,10 @@ async def list_keys(site: Site, lease: Lease, kind: str, after: str, limit: int)
     return Listing(keys, f"{shard + 1}." if shard + 1 < shards else None)
 
 
-async def _expect_all_files(site: Site, kind: str) -> None:
-    if kind in site.config.adopt.buckets and (tables := site.stores.tables()):
-        adopted = (await tables.adopted()).get(kind)
-        if not (adopted and adopted.whole):
+async def _expect_all_files(site: Site, lease: Lease, kind: str) -> None:
+    if kind in site.config.adopt.buckets and site.stores.tables():
+        assert lease.holder.state
+        if not await is_finished(site, lease.holder.state, kind, partial(read_beacons, site, kind)):
             raise Unavailable(f"The first copy of {kind} is not finished, so a list would lack keys. Run `adopt`.")
 
 

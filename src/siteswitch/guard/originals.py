@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import Iterable
-from typing import NamedTuple
+from functools import partial
 
 from siteswitch.guard.errors import (
     ConditionFailed,
@@ -15,30 +15,26 @@ from siteswitch.guard.errors import (
     WrongSite,
     asking_the_database,
 )
+from siteswitch.guard.first_copies import Beacons, is_finished, read_beacons
 from siteswitch.guard.writes import FENCED_S, Writer
 from siteswitch.payload import Payload
 from siteswitch.protocol.journal import State
 from siteswitch.protocol.keys import Body, Condition, Head, Key, Revision, Write
-from siteswitch.protocol.originals import FINISHED, GIVEN_BACK, Original, beacon_of
+from siteswitch.protocol.originals import Original
 from siteswitch.protocol.requests import giving_up
 from siteswitch.protocol.versions import NEWER_THAN_ANY, Version
+from siteswitch.runtime import clock
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.stores.adopted_bucket import AdoptedBucket, Archived
 from siteswitch.stores.base import StoreError
 
+_BEACONS_S = 2.0
+
 
 def predates_records(head: Head, state: State) -> bool:
     """Whether an earlier release may have written this file back to its bucket, which would have left no record."""
     return not head.deleted and head.version < (state.adoptions.recorded_from or NEWER_THAN_ANY)
-
-
-class _Beacons(NamedTuple):
-    generation: Version
-    """Of the journal's adoptions, when the beacons were read. `adopt --remove` raises it after it has set them."""
-    finished: Version
-    given_back: Version
-    """0 if a first copy has been finished since."""
 
 
 class Originals:
@@ -49,7 +45,7 @@ class Originals:
         self.buckets = {kind: AdoptedBucket(site.config, kind) for kind in site.config.adopt.buckets}
         self._finished: dict[str, Version] = {}
         """By kind, the generation of adoptions in which its first copy was seen to be finished."""
-        self._beacons: dict[str, _Beacons] = {}
+        self._beacons: dict[str, tuple[tuple[Version, float], Beacons]] = {}
         site.tasks.spawn(self._close_with_the_site())
 
     async def bring(self, key: Key, *, to_write: bool) -> None:
@@ -58,7 +54,7 @@ class Originals:
             return
         state = await self._state(to_write=to_write)
         with asking_the_database():
-            if await self._is_finished(kind, state.adoptions.generation):
+            if await self._is_finished(kind, state):
                 return
             beacons = await self._beacons_of(kind, state.adoptions.generation)
             head = (await stores.heads([key])).get(key)
@@ -103,24 +99,21 @@ class Originals:
         assert lease.holder.state
         return lease.holder.state
 
-    async def _is_finished(self, kind: str, generation: Version) -> bool:
+    async def _is_finished(self, kind: str, state: State) -> bool:
         """`adopt --remove` raises the journal's generation, so no answer is kept from one generation to the next."""
-        if self._finished.get(kind) == generation:
-            return True
-        tables = self._site.stores.tables()
-        if not (tables and (adopted := (await tables.adopted()).get(kind)) and adopted.whole and adopted.enforced):
-            return False
-        if await tables.generation() < generation and (await self._beacons_of(kind, generation)).given_back:
+        generation = state.adoptions.generation
+        beacons = partial(self._beacons_of, kind, generation)
+        if self._finished.get(kind) != generation and not await is_finished(self._site, state, kind, beacons):
             return False
         self._finished[kind] = generation
         return True
 
-    async def _beacons_of(self, kind: str, generation: Version) -> _Beacons:
-        if not (known := self._beacons.get(kind)) or known.generation != generation:
-            blobs = self._site.stores.cells[0].bodies["blobs"]
-            finished, given_back = await together(blobs.beacon(beacon_of(kind, end)) for end in (FINISHED, GIVEN_BACK))
-            known = self._beacons[kind] = _Beacons(generation, finished, given_back if given_back > finished else 0)
-        return known
+    async def _beacons_of(self, kind: str, generation: Version) -> Beacons:
+        """`adopt --remove` raises the generation after it has set them. An auditor may put them back at any time."""
+        now = generation, clock.now() // _BEACONS_S
+        if not (known := self._beacons.get(kind)) or known[0] != now:
+            known = self._beacons[kind] = now, await read_beacons(self._site, kind)
+        return known[1]
 
     async def _etags(self, head: Head) -> list[str]:
         """What the bucket had when `adopt --remove` left the key so. The bucket has been in use since."""

@@ -5,12 +5,16 @@ replace it, a lost one included. Its ETag stays on record when its revision is r
 the object has changed. `adopt` makes the same record when it follows a delete, or writes a file back.
 """
 
+import zlib
+
 import msgspec
 from msgspec import Struct
 
 _MARK = b"\0siteswitch original\0"
 FINISHED, GIVEN_BACK, SOURCE = "", "-given-back", "-source"
 """How the names of a kind's beacons end."""
+BEACONS = (GIVEN_BACK, SOURCE, FINISHED)
+"""A copy of them that breaks off, in this order, never says that more is finished than they did."""
 
 
 class Original(Struct, frozen=True, array_like=True):
@@ -34,6 +38,14 @@ class Original(Struct, frozen=True, array_like=True):
     def content_headers(self) -> dict[str, str]:
         """Those that say how to read the bytes."""
         return {name: value for name, value in self.headers.items() if name.startswith("Content-")}
+
+
+def folder_of(prefix: str) -> str:
+    return f"{prefix.strip('/')}/".lstrip("/")
+
+
+def source_of(bucket: str, prefix: str) -> int:
+    return zlib.crc32(f"{bucket}/{folder_of(prefix)}".encode())
 
 
 def beacon_of(kind: str, ending: str) -> str:

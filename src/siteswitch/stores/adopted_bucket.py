@@ -6,7 +6,6 @@ ASCII. So these requests are made without it.
 
 import asyncio
 import re
-import zlib
 from collections.abc import AsyncIterator, Mapping
 from datetime import datetime
 from email.utils import mktime_tz, parsedate_tz
@@ -20,7 +19,7 @@ from yarl import URL
 
 from siteswitch.config import BlobsConfig, Config
 from siteswitch.payload import CHUNK_BYTES, Payload
-from siteswitch.protocol.originals import Original
+from siteswitch.protocol.originals import Original, folder_of, source_of
 from siteswitch.stores.base import StoreError
 from siteswitch.stores.endpoints import Endpoints, failed
 from siteswitch.stores.s3_signing import NO_CONTENT, error_code, signed, tls_for
@@ -73,14 +72,13 @@ class ExactBucket:
     def __init__(self, blobs: BlobsConfig, bucket: str, prefix: str = "") -> None:
         self._config, self._name = blobs, f"bucket {bucket}"
         self._nodes = Endpoints(self._name, (f"{url.rstrip('/')}/{quote(bucket)}" for url in blobs.endpoints), _ERRORS)
-        self._prefix = f"{prefix.strip('/')}/".lstrip("/")
-        self.source = zlib.crc32(f"{bucket}/{self._prefix}".encode())
+        self._prefix, self.source = folder_of(prefix), source_of(bucket, prefix)
 
     async def page_after(self, start: str, after: str) -> list[Listed]:
-        """The next objects whose names begin with `start`, with those that mark folders. Empty only at the end."""
+        """The next objects whose names begin with `start`. Empty only at the end."""
         cursor = {"start-after": self._prefix + after} if after else {}
         while True:
-            page, token = await self._list(start, _PAGE, cursor, folders=True)
+            page, token = await self._list(start, _PAGE, cursor)
             if page or not token:
                 return page
             cursor = {"continuation-token": token}
@@ -110,11 +108,27 @@ class ExactBucket:
             if error.code == "InvalidObjectState":
                 raise Archived from error
             raise
+        return self._original(response), await self._body(response)
+
+    async def describe(self, name: str) -> Original | None:
+        """None does not show that it is absent, since the answer has no error's code."""
+        try:
+            async with await self._get(self._path(name), method="HEAD") as response:
+                return self._original(response)
+        except Rejected:
+            return None
+
+    async def can_create(self, name: str, size: int) -> bool:
+        """Whether no store would put it in place of another object."""
+        stem = name.removesuffix("/")
+        return is_regular(name) or (not size and is_regular(stem) and not await self.find(stem))
+
+    def _original(self, response: aiohttp.ClientResponse) -> Original:
         sent = {name.decode().lower(): value.decode(errors="replace") for name, value in response.raw_headers}
         headers = {name: sent[name.lower()] for name in STORED_HEADERS if name.lower() in sent}
         headers |= {name.removeprefix(METADATA): sent[name] for name in sent if name.startswith(METADATA)}
         modified = mktime_tz(date) if (date := parsedate_tz(sent.get("last-modified", ""))) else 0
-        return Original(self.source, sent.get("etag", ""), headers, modified), await self._body(response)
+        return Original(self.source, sent.get("etag", ""), headers, modified)
 
     async def write(self, name: str, payload: Payload, headers: Mapping[str, str]) -> str:
         """Returns the new ETag."""
@@ -135,10 +149,8 @@ class ExactBucket:
     def _path(self, name: str) -> str:
         return f"/{quote(self._prefix + name)}"
 
-    async def _list(
-        self, start: str, most: int, cursor: dict[str, str], *, folders: bool = False
-    ) -> tuple[list[Listed], str | None]:
-        """The objects whose names begin with `start`, and the next cursor. Empty ones that end in `/` are `folders`."""
+    async def _list(self, start: str, most: int, cursor: dict[str, str]) -> tuple[list[Listed], str | None]:
+        """The objects whose names begin with `start`, and the next cursor."""
         query = {"list-type": 2, "encoding-type": "url", "max-keys": most, "prefix": self._prefix + start, **cursor}
         rest = f"?{urlencode(query, quote_via=quote)}"
         response = await self._get(rest, most * 400)
@@ -154,7 +166,7 @@ class ExactBucket:
                 item.findtext(f"{{*}}{field}", "") for field in ("Key", "ETag", "Size", "LastModified")
             )
             path = unquote_plus(path) if listing.findtext("{*}EncodingType") else path
-            if folders or int(size) or not path.endswith("/"):
+            if int(size) or path != self._prefix:  # The marker of the prefix's own folder stands for the whole kind.
                 name = path.removeprefix(self._prefix)
                 page.append(Listed(name, etag, int(size), datetime.fromisoformat(modified).timestamp()))
         return page, listing.findtext("{*}NextContinuationToken")
@@ -177,8 +189,8 @@ class ExactBucket:
         except Rejected as error:
             raise Rejected(f"{self._prefix + name!r} in {self._name}", error.status, error.code) from error
 
-    async def _get(self, rest: str, size: int = 0) -> aiohttp.ClientResponse:
-        return await patiently(lambda: self._nodes.call(lambda node: self._send("GET", node + rest), size))
+    async def _get(self, rest: str, size: int = 0, method: str = "GET") -> aiohttp.ClientResponse:
+        return await patiently(lambda: self._nodes.call(lambda node: self._send(method, node + rest), size))
 
     async def _send(
         self,

@@ -8,6 +8,6 @@ SELECT format('trigger %s on %s', tgname, relname),
        CASE tgenabled WHEN 'D' THEN 'off' WHEN 'A' THEN 'always on' WHEN 'R' THEN 'on for replicas' ELSE 'on' END
 FROM pg_class JOIN pg_trigger ON tgrelid = pg_class.oid
 WHERE relnamespace = to_regnamespace('siteswitch') AND NOT tgisinternal AND NOT relispartition
-  AND tgname <> 'siteswitch_tables'  -- `adopt` installs it at one site after the other.
+  AND tgname NOT IN ('siteswitch_tables', 'siteswitch_notes')  -- `adopt` installs them at one site after the other.
 UNION ALL
 SELECT format('publication of %s', tablename), 'on' FROM pg_publication_tables WHERE pubname = 'siteswitch'
