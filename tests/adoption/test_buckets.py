@@ -154,7 +154,7 @@ class OtherStore(BaseHTTPRequestHandler):
 
     def forward(self):
         status, headers, body = 403, {}, b"<Error><Code>InvalidObjectState</Code></Error>"
-        if self.path != "/uploads/frozen.txt":
+        if self.path != self.server.archived:
             with closing(HTTPConnection(self.server.store)) as store:
                 sent = self.rfile.read(int(self.headers.get("Content-Length", 0)))
                 store.request(self.command, self.path, sent, dict(self.headers))
@@ -179,15 +179,18 @@ async def test_an_archived_object_is_named_and_neither_it_nor_an_odd_header_hold
     direct = app.path.read_text()
     with ThreadingHTTPServer(("127.0.0.1", 0), OtherStore) as other:
         other.store = config.endpoints[0].removeprefix("http://")
+        other.archived = "/uploads/frozen.txt"
         Thread(target=other.serve_forever, daemon=True).start()
         app.path.write_text(direct.replace(other.store, f"127.0.0.1:{other.server_port}"))
         result = app.adopt()
+        other.archived = None
+        restored = app.must("adopt")
         other.shutdown()
     [problem] = result["problems"]
     assert problem.startswith("1 objects in media's bucket are archived, such as 'frozen.txt'")
     assert result["buckets"]["media"]["copied"] == 1
     app.path.write_text(direct)
-    assert app.must("adopt")["buckets"]["media"]["copied"] == 1
+    assert restored["buckets"]["media"]["copied"] == 1
     async with app.guard(app.standby) as opened:
         found = await opened.get("media", "résumé +.pdf")
     assert found.body.read().decode() == "résumé +.pdf"

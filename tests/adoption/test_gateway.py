@@ -276,8 +276,8 @@ def test_no_switch_goes_to_a_site_whose_cache_cannot_be_emptied(app, gateways):
 
 @pytest.mark.parametrize("command", ["check --offline", "gateway --site=east --sql=127.0.0.1:0"])
 def test_a_cache_url_with_a_namespace_is_refused(app, gateways, command):
-    path, url = app.path.with_name("namespace.toml"), cache_url(app.lab, "east")
-    path.write_text(app.path.read_text().replace(url, f"{url}/2"))
+    path, caches = app.path.with_name("namespace.toml"), {site: f"{cache_url(app.lab, site)}/2" for site in SITES}
+    path.write_text(app.lab.config_path.read_text() + settings(app.lab, caches))
     arguments = [sys.executable, "-m", "siteswitch", "-c", path, *command.split()]
     done = subprocess.run(arguments, capture_output=True, text=True, timeout=60)
     assert done.returncode

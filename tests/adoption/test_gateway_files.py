@@ -19,6 +19,7 @@ from urllib.parse import parse_qsl, urlsplit
 
 import boto3
 import pytest
+from adoption.s3_histories import CONDITIONAL, PLAIN, UNKNOWN, Call, has_an_order
 from botocore import auth, awsrequest, credentials
 from botocore.config import Config
 from botocore.exceptions import ClientError, IncompleteReadError, ResponseStreamingError
@@ -348,6 +349,41 @@ def test_a_completion_matches_every_checksum_that_it_gives(media, type_):
     assert complete([one, two | {"ChecksumCRC32": crc32(b"two")}], ChecksumCRC32=right) is None
     assert (media.read(type_, PartNumber=1), media.head_object(type_, PartNumber=1)["PartsCount"]) == (b"onetwo", 1)
     assert code_of(media.read, type_, PartNumber=2) == "InvalidPartNumber"
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_one_client_gets_the_answers_that_garage_gives(app, media, seed):
+    verbs = random.Random(seed).choices(PLAIN, k=25)
+    ours, theirs = (
+        [Call(verb, str(n)).send(bucket, f"compared/{seed}") for n, verb in enumerate([*verbs, "delete"])]
+        for bucket in (media, in_store(app.lab, "east", "uploads"))
+    )
+    assert [call.answer for call in ours] == [call.answer for call in theirs]
+    assert has_an_order(theirs)
+    stale = Call("get", "", answer=(str(verbs.index("put")), None), start=theirs[-1].end + 1, end=theirs[-1].end + 2)
+    assert not has_an_order([*theirs, stale])
+
+
+@pytest.mark.parametrize("seed", [*range(3), *(pytest.param(seed, marks=pytest.mark.long) for seed in range(3, 40))])
+def test_some_order_explains_the_answers_to_clients_that_race_and_resend(app, media, seed):
+    def client(number):
+        dice, bucket = random.Random(f"{seed} {number}"), through_gateway(app.lab, "east")
+        calls, seen = [], ""
+
+        def miss_the_answer(attempts, **_):
+            return 0 if attempts == 1 and is_missed else None
+
+        bucket.client.meta.events.register_first("needs-retry.s3", miss_the_answer)
+        for n in range(12):
+            call, is_missed = Call(dice.choice(PLAIN + CONDITIONAL), f"{number}.{n}", seen), dice.random() < 0.3
+            calls.append(call.send(bucket, f"ordered/{seed}"))
+            seen = call.answer[0] if isinstance(call.answer, tuple) else call.mark
+        return calls
+
+    with ThreadPoolExecutor(4) as threads:
+        calls = [call for own in threads.map(client, range(4)) for call in own]
+    assert sum(call.answer == UNKNOWN for call in calls) < 5
+    assert has_an_order(calls), sorted(calls, key=lambda call: call.start)
 
 
 def test_a_put_of_a_range_changes_nothing(app, media):
