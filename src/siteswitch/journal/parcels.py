@@ -135,6 +135,8 @@ class Depot:
             # A site that was given up on may still take over, for as long as the journal reaches back to its marks.
             marks = (whole_through(site.marks) for site in state.sites.values())
             through = max(self._chain.start, min(state.settled, *marks))
+            if state.voids and any(site.standing == "rejoining" for site in state.sites.values()):
+                through = facts.delivered_through  # Its marks pass lost puts whose parcels the rejoin has yet to keep.
             facts.delivered_through = max(facts.delivered_through, through)
             if self._shelf.size:
                 with suppress(OSError):

@@ -39,6 +39,8 @@ class Evidence:
     voids: Sequence[tuple[Version, Version]] = ()
     voided_failovers: Container[str] = ()
     unacknowledged: Container[Version] = ()
+    parcels: Mapping[Version, Revision] = field(default_factory=dict)
+    """The rows of lost puts that only the keepers had. Unlike a stranded row, none shows that its put committed."""
     history: Sequence[Revision] = ()
     """Newest first. It may be left out unless `needs_history` says otherwise."""
     whole: Container[Version] = ()
@@ -108,9 +110,12 @@ def decide(finding: Finding, evidence: Evidence) -> Ending | Plan:
     if ending := _needs_no_replay(case, evidence):
         return ending
     without_body = _without_body(case, evidence)
-    if not (revision := _row_for(version, evidence)):
+    revision = _row_for(version, evidence)
+    if not revision and without_body in (OPEN, GIVEN_UP) and (evidence.with_peer or evidence.give_up):
+        revision = evidence.parcels.get(version)
+    if not revision:
         return without_body
-    contested = _is_contested(case, evidence)
+    contested = _is_unproven(version, evidence) or _is_contested(case, evidence)
     if not (contested or evidence.with_peer or evidence.give_up) and _needs_the_peer(version, evidence):
         return OPEN
     intent, basis = lineage.intent(version) or Intent(finding.key, version), lineage.basis(version)
@@ -119,6 +124,12 @@ def decide(finding: Finding, evidence: Evidence) -> Ending | Plan:
     revision = replace(revision, version=version, request=intent.request, origin=intent.origin, basis=basis)
     write = Write(revision, None, intent.request or replaying(origin), origin, basis=basis, waived=waived)
     return Plan(write, intent, contested, without_body)
+
+
+def _is_unproven(version: Version, evidence: Evidence) -> bool:
+    """Only its parcel is left, and its client may have been refused. So only an operator may let it take effect."""
+    loss = evidence.losses.get(version)
+    return version in evidence.parcels and not (loss and loss.finding == "lost")
 
 
 def _rollbacks(version: Version, evidence: Evidence) -> list[Intent]:
@@ -180,6 +191,7 @@ def _replaced(case: Case, evidence: Evidence, *, by_rollbacks: bool = False) -> 
     def saw_it(later: Finding) -> bool:
         # A copy may have been settled from its source's row, so only the journal shows that it committed.
         committed = later.finding == "lost" or not lineage.source(later.version)
+        committed &= not _is_unproven(later.version, evidence)
         counts = by_rollbacks or all(one.version != version for one in given_up(later.version, evidence))
         return committed and counts and lineage.basis(later.stranded or later.version) >= version
 

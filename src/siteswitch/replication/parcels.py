@@ -7,11 +7,14 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from siteswitch.journal.parcels import fetch_parcels
+from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.basis import tombstone_of
 from siteswitch.protocol.early import Known, Rulings, may_apply, rule_on
 from siteswitch.protocol.journal import Carriage, Fate, Intent, Loss, State
 from siteswitch.protocol.keys import Key, Revision
+from siteswitch.protocol.messages.keepers import Peek
 from siteswitch.protocol.messages.transfers import Absent, Copied, Part, Wanted
+from siteswitch.protocol.salvage import as_salvaged
 from siteswitch.protocol.versions import Version
 from siteswitch.replication.bodies import body_size
 from siteswitch.replication.restore import copy_bodies
@@ -24,6 +27,7 @@ from siteswitch.site import Site
 from siteswitch.stores.carrying import carrying
 from siteswitch.stores.cell import Cell
 
+_ANSWER_S = 3.0
 _RUN_BYTES, _ROW_BYTES = 8 << 20, 16 << 10
 """An intent does not give its row's size."""
 
@@ -90,6 +94,33 @@ async def restore(
             await copy_bodies(_Unpacked(found), site.stores, cell, puts, absent=absent)
         restored.update(found)
     return restored
+
+
+async def keep_stranded(site: Site, cell: Cell, lost: Iterable[Intent]) -> set[Version]:
+    """Stores the parcels of those of these lost puts that a keeper has, and returns their versions."""
+    kept = set[Version]()
+    for run in runs_of(lost, lambda put: _ROW_BYTES + body_size(put), _RUN_BYTES):
+        found = await _as_stored(cell, (await _unpack(site, cell, site.journal.state, run))[0])
+        rows = [as_salvaged(contents.revision) for contents in found.values()]
+        bodies = [row for row in rows if row.body]
+        await copy_bodies(_Unpacked(found), site.stores, cell, bodies, absent=(), stranded=True)
+        await cell.rows.copy_in(rows)
+        kept.update(found)
+    return kept
+
+
+async def never_safe(site: Site, puts: Sequence[Version]) -> set[Version]:
+    """Those of these puts of an earlier epoch whose parcels most places have never held."""
+    if not puts:
+        return set()
+    journal = site.journal
+    try:
+        found, unsure = await fetch_parcels(journal, tuple(journal.places), puts, lambda *_: True, journal.state.epoch)
+    except Unreachable:
+        return set()
+    tips = await journal.ask(Peek(), _ANSWER_S)  # Last, since a parcel may just have been erased.
+    erased = max(tip.delivered_through for tip in (*tips.values(), *journal.tips.values()))
+    return {put for put in puts if put > erased} - found.keys() - unsure
 
 
 async def _expect_decided(site: Site, applied: list[Version]) -> None:

@@ -17,6 +17,7 @@ from siteswitch.guard.writes import Receipt, Writer
 from siteswitch.payload import Payload
 from siteswitch.protocol.journal import UNCONFIRMED, Intent
 from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
+from siteswitch.protocol.salvage import is_salvaged
 from siteswitch.protocol.versions import Version
 from siteswitch.replication.downloads import Downloads
 from siteswitch.replication.rendering import render
@@ -136,7 +137,8 @@ class Means:
 
         found: dict[Key, dict[Version, Revision]] = {}
         for parts in await self.site.stores.by_shard(keys, lambda key: key, in_cell):
-            for revision in (revision for part in parts for revision in part):
+            # A database's own row takes the place of a parcel's.
+            for revision in sorted((revision for part in parts for revision in part), key=is_salvaged, reverse=True):
                 found.setdefault(revision.key, {})[revision.version] = revision
         return found
 

@@ -22,9 +22,11 @@ from siteswitch.protocol.lost_writes import dossiers
 from siteswitch.protocol.operations import Failover
 from siteswitch.protocol.originals import is_original
 from siteswitch.protocol.repair import Evidence, Plan
+from siteswitch.protocol.salvage import is_salvaged
 from siteswitch.protocol.versions import Version, show
 from siteswitch.protocol.voids import is_void
 from siteswitch.recovery.losses.accounts import expect_whole
+from siteswitch.recovery.losses.salvage import salvage
 from siteswitch.recovery.repair.means import Means, runs_of_rows
 from siteswitch.recovery.repair.resends import list_overwritten
 from siteswitch.replication.bodies import body_size
@@ -81,6 +83,13 @@ async def _gather(means: Means, keys: list[Key], losses: dict[Key, dict[Version,
     unended = [line for line in lines if line.state == "open"]
     ends = {one.version: one for one in await rows.ends([version for key in keys for version in losses[key]])}
     voids, heads = await rows.voids(), await stores.heads(keys)
+    if voids and not means.peer:
+        unheld = (line for line in unended if line.version not in stranded.get(line.key, ()))
+        lost = [losses[line.key][line.version].intent for line in unheld if line.version in losses[line.key]]
+        await salvage(means.site, stores.cell(keys[0]), lost)
+        stranded = await means.stranded(keys)
+    parcels = {v: row for of_key in stranded.values() for v, row in of_key.items() if is_salvaged(row)}
+    stranded = {key: {v: row for v, row in of_key.items() if v not in parcels} for key, of_key in stranded.items()}
     if voids and means.peer:
         voids = sorted({*voids, *await (theirs := means.peer.shard(keys[0])).voids()})
         # A revision of a release up to 0.5.0 has no request, and only the site that made it knows that.
@@ -94,7 +103,9 @@ async def _gather(means: Means, keys: list[Key], losses: dict[Key, dict[Version,
     unrecorded = {line.operation for line in unended if line.is_loss and line.version not in losses[line.key]}
     voided = await _voided_among(means, unrecorded, voids) if voids and means.peer else set()
     known, with_peer = dossiers(lines), means.peer is not None
-    evidence = partial(Evidence, state, ends=ends, voids=voids, voided_failovers=voided, unacknowledged=untold)
+    evidence = partial(
+        Evidence, state, ends=ends, voids=voids, voided_failovers=voided, unacknowledged=untold, parcels=parcels
+    )
     return {
         key: evidence(heads.get(key), known[key], losses[key], stranded.get(key, {}), with_peer, means.give_up)
         for key in keys

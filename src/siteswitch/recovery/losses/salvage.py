@@ -1,0 +1,41 @@
+"""Keeps the parcels of the puts that an incomplete failover left out, before the keepers erase them.
+
+Such a put may have been acknowledged, or refused. Its parcel waits among the stranded writes, marked as no proof of a
+commit. If nothing else shows how the put ended, the repair offers it as a conflict.
+"""
+
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from siteswitch.protocol.journal import Intent
+from siteswitch.protocol.transactions import is_row
+from siteswitch.protocol.versions import Version
+from siteswitch.replication.parcels import keep_stranded, never_safe
+from siteswitch.site import Site
+from siteswitch.stores.carrying import can_carry
+from siteswitch.stores.cell import Cell
+from siteswitch.stores.losses import pages_of_losses
+
+_PAGE = 500
+
+
+async def salvage(site: Site, cell: Cell, lost: Sequence[Intent]) -> list[Intent]:
+    """The cell has recorded these losses, and has none of their rows. Returns the puts whose parcels no keeper has."""
+    if not (site.config.carry_bytes and can_carry(site.stores)):
+        return []
+    puts = [intent for intent in lost if not (intent.deleted or is_row(intent.key))]
+    kept = await keep_stranded(site, cell, puts)
+    return [put for put in puts if put.version not in kept]
+
+
+async def salvage_at_rejoin(site: Site, cell: Cell, below: Version) -> None:
+    """Once the voided writes are listed. A put whose parcel was never safe would have waited for its outcome, and its
+    finding now says so."""
+    async for losses in pages_of_losses(cell.rows, _PAGE, below=below, unreleased=True):
+        keys = list({loss.intent.key: None for loss in losses})
+        held = {row.version for stores in (site.stores, site.peer) for row in await stores.stranded(keys)}
+        absent = await salvage(site, cell, [loss.intent for loss in losses if loss.intent.version not in held])
+        if waited := await never_safe(site, [put.version for put in absent]):
+            lines = [line for line in await site.stores.findings_of(keys, "open") if line.version in waited]
+            await cell.findings.record([replace(one, not_early=True, reopened=one.reopened + 1) for one in lines])
