@@ -121,6 +121,8 @@ class Storage(storage.Storage):
                 self._settle(name)
             before, note = note, deciding_note((self.kind, name))
             if note == before:  # Or else a change has begun or ended meanwhile.
+                if note and note.change.staged:  # It went because the key was written, and that write may be lost.
+                    self._settle(name)
                 raise FileNotFoundError(name)
 
     def _read_key(self, read: Callable[[str, str], T], name: str, *, staged: bool = False) -> T:

@@ -5,6 +5,7 @@ import asyncio
 from siteswitch.guard.errors import Missing, Overtaken, asking_the_database
 from siteswitch.guard.file_changes import FileChanges
 from siteswitch.guard.lease import Lease
+from siteswitch.guard.lost import LOST
 from siteswitch.guard.reads import Reader
 from siteswitch.guard.writes import Writer
 from siteswitch.payload import Payload
@@ -34,8 +35,7 @@ class Absence:
         """Under the rules of a read: a site that is cut off, or has gone backwards, may not know of the loss."""
         await self._lease.regain()
         with asking_the_database():
-            await self._reader.freshness.look_up(key, use_cache=False)
-            return (tables := self._stores.tables(key)) is not None and await tables.is_lost(key)
+            return bool((await self._reader.freshness.look_up(key, use_cache=False)).lost)
 
     async def stays_taken(self, key: Key) -> bool:
         """Whether its file was lost or given up, and has been neither restored nor deleted. A row may still name it."""
@@ -109,7 +109,7 @@ class Absence:
                 await self._await_mark(key, "tombstones", deleted_at)  # An earlier transaction may have replaced it.
                 await self._catch_up(key, deleted_at if staged else 0)
         if await self.is_lost(key):
-            raise Missing("The file was lost in a failover, and has not been repaired yet.")
+            raise Missing(LOST)
 
     async def _deleted_at(self, key: Key) -> Version:
         heard = [delete.version for delete, _ in self._lease.holder.remembered() if delete.key == key]

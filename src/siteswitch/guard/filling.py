@@ -164,8 +164,8 @@ class Filler:
 
         def is_usual(pointer: Pointer) -> bool:
             head, has_data = pointer.row.head, pointer.row.data is not None or not form.uses_data
-            small = _size(head) <= MOST_HELD_BYTES
-            return has_data and small and not head.deleted and judge(head.key, head.version) == "live"
+            small, served = _size(head) <= MOST_HELD_BYTES, not (head.deleted or pointer.lost)
+            return has_data and small and served and judge(head.key, head.version) == "live"
 
         usual = [pointer for pointer in pointers if is_usual(pointer) and pointer.row.head.key not in doubted]
         heads = [pointer.row.head for pointer in usual]

@@ -20,6 +20,7 @@ from siteswitch.guard.doubts import Doubts, Moment
 from siteswitch.guard.errors import Unavailable
 from siteswitch.guard.held import Copy
 from siteswitch.guard.lease import Lease
+from siteswitch.guard.lost import Current, read_current
 from siteswitch.payload import Payload
 from siteswitch.protocol.keys import Head, Key
 from siteswitch.protocol.versions import Version
@@ -28,9 +29,9 @@ from siteswitch.runtime.batcher import Batcher
 from siteswitch.runtime.breaker import Breaker
 from siteswitch.runtime.tasks import Signal, together
 from siteswitch.site import Site
-from siteswitch.stores.base import NOTICE_ID_BYTES, Floors, Rows, StoreError
+from siteswitch.stores.base import NOTICE_ID_BYTES, Floors, StoreError
 from siteswitch.stores.cached import CachedRow, encode, intact
-from siteswitch.stores.sharded import cache_name
+from siteswitch.stores.sharded import Stores, cache_name
 
 Then = Callable[[Copy[Any], bool], None]
 _Ask = tuple[Copy[Any], Then]
@@ -61,6 +62,8 @@ class Pointer(Struct, gc=False):
     cached: bool = False
     """It came from the cache, which has only rows whose bodies and files were whole."""
     ticket: "_Ticket | None" = None
+    lost: Version = 0
+    """If the key is lost, its newest lost put. It then has no ticket, so no cache ever vouches for its row."""
 
 
 class _CacheNode:
@@ -218,9 +221,13 @@ class _CacheNode:
 _Ticket = tuple[_CacheNode, bytes]
 
 
-async def _rows(rows: Rows, keys: list[Key]) -> list[tuple[Floors, Head, bytes | None]]:
-    floors, heads, data = await rows.read(list(dict.fromkeys(keys)), _JOINED_BYTES)
-    return [(floors, heads.get(key) or no_head(key), data.get(key)) for key in keys]
+async def _rows(stores: Stores, shard: int, keys: list[Key]) -> list[Current]:
+    return [await read_current(stores, shard, keys, _JOINED_BYTES)] * len(keys)
+
+
+def _pointer(current: Current, key: Key, ticket: _Ticket | None) -> Pointer:
+    row, lost = CachedRow(current.heads.get(key) or no_head(key), current.data.get(key)), current.lost.get(key)
+    return Pointer(row, lost=lost[-1].version) if lost else Pointer(row, ticket=ticket)
 
 
 class Freshness:
@@ -233,7 +240,8 @@ class Freshness:
             _CacheNode(site, lease, self.doubts, index, self._lacking) for index in range(len(site.stores.caches))
         ]
         self._rows = [
-            Batcher(site.tasks, partial(_rows, rows), at_once=2, size=200, sheds=True) for rows in site.stores.rows
+            Batcher(site.tasks, partial(_rows, site.stores, cell.index), at_once=2, size=200, sheds=True)
+            for cell in site.stores.cells
         ]
 
     def favour(self, cell: int, renew: _Confirm) -> None:
@@ -306,9 +314,9 @@ class Freshness:
                         break
         shard = self._stores.shard_index(key)
         for _ in range(_ATTEMPTS):
-            floors, head, data = await self._rows[shard].submit(key)
-            if self._believes(shard, floors):
-                return Pointer(CachedRow(head, data), ticket=ticket if self._may_fill(floors) else None)
+            current = await self._rows[shard].submit(key)
+            if self._believes(shard, current.floors):
+                return _pointer(current, key, ticket if self._may_fill(current.floors) else None)
         raise Unavailable("This site's database is still catching up.")
 
     async def look_up_all(self, shard: int, keys: list[Key], *, with_data: bool, insist: bool) -> list[Pointer]:
@@ -328,26 +336,21 @@ class Freshness:
             }
             if len(tickets) < len(keys) or sum(node.is_awaited() for node in passed_over):
                 raise Unavailable("This site's cache does not answer, or is still catching up.")
-        floors, heads, data = await self._read_all(shard, keys, with_data=with_data)
+        current = await self._read_all(shard, keys, with_data=with_data)
         if not self._lease.valid:
             raise Unavailable("This process has lost its lease.")
-        tickets = tickets if self._may_fill(floors) else {}
-        return [Pointer(CachedRow(head, data.get(head.key)), ticket=tickets.get(head.key)) for head in heads]
+        tickets = tickets if self._may_fill(current.floors) else {}
+        return [_pointer(current, key, tickets.get(key)) for key in keys]
 
     async def read_all(self, shard: int, keys: list[Key], *, with_data: bool) -> tuple[list[Head], dict[Key, bytes]]:
-        return (await self._read_all(shard, keys, with_data=with_data))[1:]
+        current = await self._read_all(shard, keys, with_data=with_data)
+        return [current.heads.get(key) or no_head(key) for key in keys], current.data
 
-    async def _read_all(
-        self, shard: int, keys: list[Key], *, with_data: bool
-    ) -> tuple[Floors, list[Head], dict[Key, bytes]]:
-        rows, data = self._stores.rows[shard], dict[Key, bytes]()
-        if with_data:
-            floors, heads, data = await rows.read(keys, _JOINED_BYTES)
-        else:
-            floors, heads = await rows.heads(keys)
-        if not self._believes(shard, floors):
+    async def _read_all(self, shard: int, keys: list[Key], *, with_data: bool) -> Current:
+        current = await read_current(self._stores, shard, keys, _JOINED_BYTES if with_data else None)
+        if not self._believes(shard, current.floors):
             raise Unavailable("This site's database is still catching up.")
-        return floors, [heads.get(key) or no_head(key) for key in keys], data
+        return current
 
     def _may_fill(self, floors: Floors) -> bool:
         return self._lease.valid and floors.tombstones >= self._holder.fills_from

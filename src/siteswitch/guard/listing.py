@@ -1,5 +1,5 @@
 """Lists a kind's keys, one shard after another, under the rules of a read: no key whose delete was acknowledged, and
-nothing from a database that may have gone backwards."""
+nothing from a database that may have gone backwards. A page ends before a lost key, and the next is refused."""
 
 import re
 from functools import partial
@@ -11,6 +11,7 @@ from siteswitch.guard.collected import expect_all_listed
 from siteswitch.guard.errors import InvalidRequest, Unavailable, asking_the_database
 from siteswitch.guard.first_copies import is_finished, read_beacons
 from siteswitch.guard.lease import Lease
+from siteswitch.guard.lost import ListingStops, next_lost
 from siteswitch.protocol.keys import Head
 from siteswitch.protocol.versions import Version
 from siteswitch.site import Site
@@ -77,7 +78,10 @@ async def _page(
 
     for _ in range(_ATTEMPTS):
         before, _ = await rows.heads([after])
+        lost = await next_lost(site.stores, shard, after)  # First, since a repair may end during the scan.
         heads = list(takewhile(lambda head: head.key[0] == after[0], await rows.scan(after, limit)))
+        if lost and not (heads := [head for head in heads if head.key < lost]):
+            raise ListingStops(lost[1])
         since, _ = await rows.heads([after])
         if not await lease.changed.until(is_decided, _UNDECIDED_S):
             raise Unavailable("A key on this page is being deleted.")

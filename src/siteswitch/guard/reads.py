@@ -16,6 +16,7 @@ from siteswitch.guard.freshness import Freshness, Pointer
 from siteswitch.guard.held import Copy, Form, Held
 from siteswitch.guard.lease import Lease
 from siteswitch.guard.loading import Loader, Parts
+from siteswitch.guard.lost import LOST
 from siteswitch.guard.transit import Transit
 from siteswitch.protocol.keys import MAX_NAME_BYTES, Head, Key, Link, key_hash
 from siteswitch.replication.evict import evict_if_possible
@@ -188,6 +189,10 @@ class Reader:
         head, holder = pointer.row.head, self._holder
         if holder.may_lack_revisions:
             await expect_known(self._stores, holder, head)
+        if pointer.lost:
+            if holder.judge(head.key, pointer.lost) == "deleted":
+                raise NotFound(NO_SUCH_KEY)
+            raise Missing(LOST)
         verdict = holder.judge(head.key, head.version)
         if head.deleted and verdict == "live":
             self.freshness.fill(pointer, pointer.row)

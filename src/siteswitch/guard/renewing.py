@@ -43,7 +43,7 @@ class Renewer:
 
         def is_current(copy: Copy[Any]) -> bool:
             head = found[copy.key].row.head
-            live = self._holder.judge(head.key, head.version) == "live"
+            live = self._holder.judge(head.key, head.version) == "live" and not found[copy.key].lost
             whole = not copy.links or (since is not None and freshness.doubts.clears(copy, since))
             return live and whole and head.version == copy.version
 
