@@ -4,7 +4,9 @@ A parcel is safe once two places hold it. A keeper refuses those of a sealed epo
 later one has every parcel that was ever safe, until both sites have verified its put.
 """
 
+import asyncio
 import logging
+import math
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from typing import TypeVar
@@ -15,24 +17,41 @@ from siteswitch.journal.client import Journal
 from siteswitch.journal.parcel_files import Shelf
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol import quorum
-from siteswitch.protocol.journal import whole_through
+from siteswitch.protocol.journal import Entry, whole_through
 from siteswitch.protocol.messages.parcels import FetchParcels, Keep, Kept, Parcel
 from siteswitch.protocol.versions import NEWER_THAN_ANY, Version
 from siteswitch.runtime import metrics
 from siteswitch.runtime.batcher import Batcher
+from siteswitch.runtime.retry import persist, repeat
 from siteswitch.runtime.tasks import Tasks
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
 _REPLY_BYTES = 1 << 20
-_ANSWER_S = 15.0
+_ANSWER_S, _QUEUED_S = 15.0, 600.0
 _PASS_ON_S = _CONNECT_S = 2.0
 _REFILLED_AT_ONCE = 500
+_CHECK_S = 2.0
 
 
 async def open_channels(journal: Journal) -> None:
     """Parcels have connections of their own, and a new one costs two round trips."""
     await journal.ask(Keep(0, []), _CONNECT_S)
+
+
+async def _ask_for(journal: Journal, keeper: str, versions: list[Version]) -> Kept:
+    """A process's replies queue on one connection. So a call is given up only once they have all stopped coming."""
+    asking = asyncio.ensure_future(journal.network.call(keeper, FetchParcels(versions), _QUEUED_S))
+    try:
+        replies = None
+        while replies != (replies := journal.parcel_replies[keeper]):
+            if (await asyncio.wait([asking], timeout=_ANSWER_S))[0]:
+                kept = asking.result()
+                journal.parcel_replies[keeper] += 1
+                return kept
+        raise Unreachable(f"{keeper}: no answer in time")
+    finally:
+        asking.cancel()
 
 
 async def fetch_parcels(
@@ -57,7 +76,7 @@ async def fetch_parcels(
     async def ask(keeper: str, left: list[Version]) -> None:
         sealed_off, forgot_through, emptied_through = True, 0, 0
         while left:
-            kept = await journal.network.call(keeper, FetchParcels(left), _ANSWER_S)
+            kept = await _ask_for(journal, keeper, left)
             sealed_off &= kept.promised >= promised
             forgot_through = max(forgot_through, kept.forgot_through)
             emptied_through = max(emptied_through, kept.emptied_through)
@@ -83,6 +102,10 @@ async def fetch_parcels(
     return found, {version for version in missing if version in unreadable or not is_denied(version)}
 
 
+def _with_parcels(entries: Iterable[Entry]) -> list[Version]:
+    return [intent.version for entry in entries for intent in entry.records().intents if intent.carriage]
+
+
 class Depot:
     """One keeper's parcels."""
 
@@ -91,6 +114,10 @@ class Depot:
         self._neighbours = [other for other in journal.places[config.find(name)[0]] if other != name]
         self._budget = self._most_bytes = config.retention.carried_bytes
         self._writes = Batcher(tasks, self._write, at_once=1)
+        self._unchecked_through = chain.last.version
+        """It may have lost parcels up to here: a file may have gone while it was stopped."""
+        self._damaged_through: Version = 0
+        """It has lost some up to here."""
 
     async def keep(self, call: Keep, *, voting: bool) -> list[str]:
         facts, journal = self._chain.facts, self._journal
@@ -124,9 +151,60 @@ class Depot:
             forgot_through = 0
         emptied_through = min(forgot_through, facts.emptied_through) if voting else NEWER_THAN_ANY
         try:
-            return Kept(await self._shelf.get(call.versions, _REPLY_BYTES), promised, forgot_through, emptied_through)
+            sealed = await self._shelf.get(call.versions, _REPLY_BYTES)
         except OSError as error:
             raise Unreachable(f"its disk has failed: {error}") from error
+        damaged = self._note_damage()  # A keeper never denies a parcel that it may once have held.
+        return Kept(sealed, promised, max(forgot_through, damaged), max(emptied_through, damaged))
+
+    def _note_damage(self) -> Version:
+        if through := self._shelf.take_damage():
+            log.warning("a file of parcels is damaged or missing, and is being fetched again")
+            self._damaged_through = max(self._damaged_through, through)
+            self._unchecked_through = max(self._unchecked_through, through)
+        return self._damaged_through
+
+    async def keep_whole(self) -> None:
+        await persist(self.refill, math.inf)
+        await repeat("checking parcels", self.mend, _CHECK_S)
+
+    async def mend(self) -> None:
+        """Reads through one file, and fetches whatever this keeper has lost from any other that has it."""
+        await self._shelf.check()
+        self._note_damage()
+        chain, through, self._unchecked_through = self._chain, self._unchecked_through, 0
+        try:
+            after = max(chain.facts.delivered_through, chain.start)
+            while after < through and (entries := chain.read(after, chain.last.version, _REFILLED_AT_ONCE)):
+                await self._fetch_lacking([version for version in _with_parcels(entries) if version <= through])
+                after = max(entries[-1].version, chain.facts.delivered_through, chain.start)
+        except BaseException:
+            self._unchecked_through = max(self._unchecked_through, through)
+            raise
+        self._damaged_through = min(self._damaged_through, self._unchecked_through)
+
+    async def _fetch_lacking(self, versions: list[Version]) -> None:
+        silent = []
+        for keeper in sorted(self._journal.likeliest(), key=lambda name: name != self._name):
+            left, versions = versions, []
+            try:
+                while left:
+                    if keeper == self._name:
+                        sealed = await self._shelf.get(left, _REPLY_BYTES)
+                    elif self._shelf.size >= self._most_bytes:
+                        raise Unreachable("this keeper has no room for parcels")
+                    else:
+                        sealed = (await _ask_for(self._journal, keeper, left)).sealed
+                        found = [(version, one) for version, one in zip(left, sealed, strict=False) if one]
+                        if found and not await self._writes.submit(found):
+                            raise Unreachable("this keeper's disk takes no parcels")
+                    versions += (version for version, one in zip(left, sealed, strict=False) if not one)
+                    left = left[len(sealed) :]
+            except Unreachable:
+                silent.append(keeper)
+                versions += left
+        if versions and silent:
+            raise Unreachable(f"some puts' data cannot be had from {silent[0]} yet")
 
     async def tidy(self, room: int) -> None:
         """Parcels leave at least as much `room` for intents as they take."""
@@ -149,7 +227,7 @@ class Depot:
         while chain.state and facts.refilled_through < facts.forgot_through:
             after = max(facts.refilled_through, facts.delivered_through, chain.start)
             entries = chain.read(after, facts.forgot_through, _REFILLED_AT_ONCE)
-            wanted = [i.version for entry in entries for i in entry.records().intents if i.carriage]
+            wanted = _with_parcels(entries)
             found, unsure = await fetch_parcels(self._journal, chain.state.voters, wanted, lambda _, sealed: sealed)
             if unsure or (found and not await self._writes.submit(list(found.items()))):
                 raise Unreachable("some puts' data cannot be had yet")

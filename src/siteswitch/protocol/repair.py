@@ -97,7 +97,7 @@ def in_turn(findings: Iterable[Finding], evidence: Evidence) -> list[Finding]:
 
 def holds_up_the_rest(finding: Finding, evidence: Evidence) -> bool:
     """For one that stays open. If neither site has its row, no repair can write it, so the others need not wait."""
-    if not evidence.with_peer or is_row(finding.key) or finding.version not in evidence.losses:
+    if not evidence.with_peer or finding.version not in evidence.losses:
         return True
     return bool(_row_for(finding.version, evidence))
 

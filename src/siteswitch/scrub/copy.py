@@ -22,6 +22,7 @@ from siteswitch.protocol.trust import Record
 from siteswitch.protocol.versions import NEWER_THAN_ANY, ORIGIN, Version
 from siteswitch.protocol.voids import is_void
 from siteswitch.replication.bodies import body_size
+from siteswitch.replication.conflicts import copy_conflicts
 from siteswitch.replication.losses import set_aside, take_refusals
 from siteswitch.replication.progress import Tally
 from siteswitch.replication.transfer import Wanted
@@ -95,6 +96,7 @@ async def _copy_bodies(site: Site, cell: Cell, store: BodyStore, through: Versio
                 job.listed_after = max(site.journal.tip.last, job.listed_after + 1)
         finally:
             counting.cancel()
+        await copy_conflicts(theirs := site.peer.cells[cell.index], theirs, site.stores, [store])
     # What is left is corrupt, lies beneath a removal in the content store, or is at neither site.
     async for _ in compare_names(job, store, "", mend_all):
         pass
@@ -194,7 +196,7 @@ async def _pages_to_the_end(source: Rows, after: Key | None) -> AsyncIterator[li
 
 
 async def _take_records(site: Site, cell: Cell, before: Record, voids: list[Range], abandoned: list[Range]) -> None:
-    """The losses, the void ranges, the refusals and the requests."""
+    """The losses, the void ranges, the conflicts' rows, the refusals and the requests."""
     rows, source = cell.rows, site.peer.rows[cell.index]
     async for losses in pages_of_losses(source, _PAGE):
         await set_aside(site.stores, losses)
@@ -203,6 +205,7 @@ async def _take_records(site: Site, cell: Cell, before: Record, voids: list[Rang
         if (above, below) in abandoned:
             await rows.erase(above, below)
         await rows.void(above, below)
+    await copy_conflicts(theirs := site.peer.cells[cell.index], theirs, site.stores, ())
     await take_refusals(site, rows, source, _PAGE)
     request = b""
     while requests := await source.requests(request, 10 * _PAGE):

@@ -16,6 +16,7 @@ class MemoryShelf:
     def __init__(self, before_sync: Callable[[], bool]) -> None:
         self._before_sync = before_sync
         self.parcels: dict[Version, bytes] = {}
+        self._damaged_through: Version = 0
         self.size = 0
 
     async def put(self, parcels: Sequence[Parcel]) -> None:
@@ -29,6 +30,17 @@ class MemoryShelf:
     async def erase(self, through: Version) -> None:
         self.parcels = {version: sealed for version, sealed in self.parcels.items() if version > through}
         self.size = sum(map(len, self.parcels.values()))
+
+    async def check(self) -> None:
+        pass
+
+    def damage(self, version: Version) -> None:
+        del self.parcels[version]
+        self._damaged_through = max(self._damaged_through, version)
+
+    def take_damage(self) -> Version:
+        through, self._damaged_through = self._damaged_through, 0
+        return through
 
 
 class _Bookmark(Bookmark):

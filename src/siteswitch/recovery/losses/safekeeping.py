@@ -2,17 +2,13 @@
 
 import math
 
-from siteswitch.protocol.cases import Finding
 from siteswitch.recovery.losses.accounts import expect_whole
-from siteswitch.replication.restore import restore_bodies
-from siteswitch.replication.source import CellSource
+from siteswitch.replication.conflicts import copy_conflicts
 from siteswitch.runtime import clock
 from siteswitch.runtime.tasks import regardless, together
 from siteswitch.site import Site
 from siteswitch.stores.cell import Cell
-from siteswitch.stores.sharded import Stores
 
-_PAGE = 100
 _SCRUB_S = 3600.0
 
 
@@ -36,20 +32,6 @@ class Safekeeper:
         seen, at = self._looked.get(own.index, (None, -math.inf))
         if seen == stores and clock.now() - at < _SCRUB_S:
             return
-        after = None
-        while page := await own.findings.findings(None, ["conflict"], after=after, limit=_PAGE, each=True):
-            await _refill([self._site.stores, self._site.peer], page)
-            after = page[-1].key, page[-1].operation
+        await copy_conflicts(own, theirs, self._site.stores, own.bodies)
+        await copy_conflicts(own, own, self._site.peer, own.bodies)
         self._looked[own.index] = stores, clock.now()
-
-
-async def _refill(sites: list[Stores], conflicts: list[Finding]) -> None:
-    cells = [stores.cell(conflicts[0].key) for stores in sites]
-    versions, keys = {c.stranded or c.version for c in conflicts}, list(dict.fromkeys(c.key for c in conflicts))
-    held = [{r.version: r for r in await cell.rows.stranded(keys) if r.version in versions} for cell in cells]
-    revisions = held[0] | held[1]
-    for stores, target, has, source in zip(sites, cells, held, reversed(cells), strict=True):
-        # Where it is no loss, the row would join the live ones.
-        lacking = await target.rows.lost(sorted(revisions.keys() - has.keys()))
-        await target.rows.copy_in([revisions[loss.intent.version] for loss in lacking])
-        await restore_bodies(CellSource(source), stores, target, list(revisions.values()), stranded=True)
