@@ -98,7 +98,7 @@ class ScriptedDesk:
     async def unsettled(self):
         return {line.operation for line in self.lines if line.state in ("open", "conflict")}
 
-    async def findings(self, operation, states=(), *, after=None, limit=10_000):
+    async def findings(self, operation, states=(), *, after=None, limit=10_000, each=False):
         found = []
         start = bisect.bisect(self.lines, after[0], key=lambda line: line.key) if after else 0
         for line in map(self.lines.__getitem__, range(start, len(self.lines))):

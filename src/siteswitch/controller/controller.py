@@ -330,8 +330,9 @@ class Controller:
         *,
         after: tuple[Key, str] | None = None,
         limit: int = 10_000,
+        each: bool = False,
     ) -> list[Finding]:
-        return await self._reports.findings(operation, states, after, limit)
+        return await self._reports.findings(operation, states, after, limit, each=each)
 
     async def conflict(self, key: Key, version: Version | None) -> conflicts.Sides:
         return await conflicts.show_conflict(self._site, key, version)

@@ -52,8 +52,11 @@ class Desk(Protocol):
         *,
         after: tuple[Key, str] | None = None,
         limit: int = 10_000,
+        each: bool = False,
     ) -> list[Finding]:
-        """One page. The conflicts are the findings of all operations whose state is `conflict`."""
+        """One page. The conflicts are the findings of all operations whose state is `conflict`.
+
+        With `each`, it has every write's own finding, and not only each key's line."""
 
     async def conflict(self, key: Key, version: Version | None) -> Sides:
         """Both sides of a conflict.

@@ -10,10 +10,11 @@ from dataclasses import dataclass
 from functools import partial
 
 from siteswitch.guard.counting import counted
-from siteswitch.guard.errors import Missing, NotFound, Unavailable, asking_the_database
+from siteswitch.guard.errors import NotFound, Unavailable, asking_the_database
 from siteswitch.guard.found import Found
 from siteswitch.guard.guard import Guard
 from siteswitch.guard.listing import Listed, cursor_after
+from siteswitch.guard.lost import ListingStops
 from siteswitch.guard.reads import AS_FOUND
 from siteswitch.payload import Payload
 from siteswitch.protocol.keys import MAX_NAME_BYTES, Condition, Head, Key
@@ -22,7 +23,6 @@ from siteswitch.protocol.versions import NEWER_THAN_ANY, Version
 from siteswitch.runtime.tasks import chained
 from siteswitch.site import Site
 from siteswitch.stores.base import StoreError, Unreadable
-from siteswitch.stores.postgres import absence
 
 Choice = Callable[["File"], range]
 """Which of a file's bytes are wanted."""
@@ -152,17 +152,10 @@ class Files:
     async def page(self, kind: str, prefix: str, delimiter: str, after: str, most: int) -> Page:
         """The names that begin with `prefix`. Those that go on to a `delimiter` are given as one folder."""
         start = max(_past(after, prefix, delimiter), _before(prefix))
-        tables = self._stores.tables()
-        assert tables
         with asking_the_database():
-            lost = await absence.first_lost_file(
-                tables, (kind, start)
-            )  # First, since a repair may end during the scan.
             entries = await self._entries(kind, prefix, delimiter, start, most + 1)
             names = list(entries)[:most]
             last = names[-1] if names and len(entries) > most else ""
-            if lost and lost.startswith(prefix) and not (last and lost > _past(last, prefix, delimiter)):
-                raise Missing("The listing would omit a file that was lost in a failover, and is not repaired yet.")
             listed = [one for name in names if (one := entries[name])]
             revisions = await self._stores.revisions(((kind, one.name), one.version) for one in listed)
         descriptions = {one.version: described(one.data, (one.body or _EMPTY).digest) for one in revisions}
@@ -177,7 +170,14 @@ class Files:
         cursor: str | None = cursor_after(after)
         heads = most
         while cursor and len(entries) < most:
-            listing, had, folder = await self._guard.keys(kind, cursor, heads), len(entries), ""
+            try:
+                listing, had, folder = await self._guard.keys(kind, cursor, heads), len(entries), ""
+            except ListingStops as lost:
+                if not lost.name.startswith(prefix):
+                    return entries
+                if len(entries) < most - 1:
+                    raise
+                return entries | {lost.name: None}  # The last entry only shows that more follow.
             for listed in listing.keys:
                 if not listed.name.startswith(prefix):
                     return entries

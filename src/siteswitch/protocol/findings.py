@@ -26,6 +26,7 @@ TRANSITIONS: dict[tuple[FindingState, FindingState], str] = {
 }
 UNSETTLED: tuple[FindingState, ...] = ("open", "conflict")
 _CHOSEN = 1 << 24
+_MOST_NAMED = 5
 
 
 class Ending(NamedTuple):
@@ -59,6 +60,19 @@ def foremost(findings: Iterable[Finding]) -> Finding:
         return {"open": 3, "conflict": 2}.get(finding.state, 0 if void else 1), finding.version
 
     return max(findings, key=prominence)
+
+
+def as_lines(findings: Iterable[Finding]) -> list[Finding]:
+    """One line for each key, of those of one report's findings that a search has left."""
+    return [foremost(of_key) for of_key in by_key(findings).values()]
+
+
+def naming_given_up(line: Finding, given_up: Iterable[Finding]) -> Finding:
+    """A write that is gone for good is never hidden by its key's line."""
+    if not (others := [show(one.version) for one in given_up if one.version != line.version]):
+        return line
+    named = ", ".join(others[-_MOST_NAMED:]) + (" and earlier" if len(others) > _MOST_NAMED else "")
+    return replace(line, note=f"{line.note}{line.note and '; '}given up: {named}")
 
 
 def is_gone(losses: Iterable[Finding]) -> bool:

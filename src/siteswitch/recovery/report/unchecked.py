@@ -12,6 +12,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from siteswitch.protocol.cases import Finding, FindingState
+from siteswitch.protocol.findings import by_key, naming_given_up
 from siteswitch.protocol.journal import DURABLE, Intent
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.ledger import Ledger
@@ -36,6 +37,15 @@ def _place(line: Finding) -> tuple[Key, str]:
     return line.key, line.operation
 
 
+async def _with_given_up(stored: Casebook, lines: list[Finding]) -> list[Finding]:
+    if not (keys := [line.key for line in lines if line.state != "given_up"]):
+        return lines
+    hidden, after = dict[Key, list[Finding]](), None
+    while page := await stored.findings(lines[0].operation, ["given_up"], keys=keys, after=after, each=True):
+        hidden, after = hidden | by_key(page), _place(page[-1])
+    return [naming_given_up(line, hidden.get(line.key, ())) for line in lines]
+
+
 class Reports:
     """Reads any report, as `Casebook` would."""
 
@@ -49,11 +59,20 @@ class Reports:
         return dict(counts + Counter({("maybe_lost", "open"): len(unchecked)}))
 
     async def findings(
-        self, id_: str | None, states: Sequence[FindingState], after: tuple[Key, str] | None, limit: int
+        self,
+        id_: str | None,
+        states: Sequence[FindingState],
+        after: tuple[Key, str] | None,
+        limit: int,
+        *,
+        each: bool = False,
     ) -> list[Finding]:
+        each = each or id_ is None
         operation = await self._site.stores.casebook.operation(id_) if id_ else None
         stored, unchecked = await self._sources(operation)
-        lines = await stored.findings(id_, states, after=after, limit=limit, each=id_ is None) if stored else []
+        lines = await stored.findings(id_, states, after=after, limit=limit, each=each) if stored else []
+        if stored and not each:
+            lines = await _with_given_up(stored, lines)
         start = bisect_right(unchecked, after, key=_place) if after else 0
         wanted = (line for line in unchecked[start:] if not states or line.state in states)
         lines = first_lines(heapq.merge(lines, wanted, key=_place), limit)

@@ -4,7 +4,7 @@ import hashlib
 
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.versions import Version
-from siteswitch.stores.postgres.columns import from_key, to_key
+from siteswitch.stores.postgres.columns import from_key
 from siteswitch.stores.postgres.tables import Tables
 
 
@@ -18,16 +18,6 @@ async def stays_taken(tables: Tables, key: Key) -> bool:
                  FROM losses l LEFT JOIN endings USING (version)
                  WHERE key = $1 AND NOT deleted ORDER BY l.version + 0 DESC LIMIT 1)"""
     return bool(await tables.database.value(sql, from_key(key)))
-
-
-async def first_lost_file(tables: Tables, after: Key) -> str:
-    """The kind's next name that looks absent only because its write was lost and is yet to be repaired, if any."""
-    sql = """WITH open AS MATERIALIZED (SELECT key, version FROM losses WHERE NOT released AND NOT deleted)
-             SELECT key FROM open l WHERE key > $1 AND NOT EXISTS (
-                 SELECT FROM heads h WHERE h.key = l.key AND (NOT h.deleted OR h.version > l.version) OFFSET 0)
-             ORDER BY key LIMIT 1"""
-    keys = [to_key(row[0]) for row in await tables.database.fetch(sql, from_key(after))]
-    return next((name for kind, name in keys if kind == after[0]), "")
 
 
 async def newest_transaction(tables: Tables, above: Version) -> Version:
