@@ -21,7 +21,7 @@ from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import Version, show
 from siteswitch.recovery.losses.accounts import expect_whole
 from siteswitch.recovery.repair.means import Means, over, repair_writer
-from siteswitch.recovery.repair.rows import keep_row
+from siteswitch.recovery.repair.rows import keep_rows
 from siteswitch.recovery.report.actors import with_actors
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.site import Site
@@ -205,7 +205,7 @@ async def _keep_stranded(site: Site, order: operations.Resolve) -> Version:
     try:
         with repair_writer(site) as writer:
             if is_row(key) and not order.dry_run:
-                await keep_row(site, writer, revision, head.version if head else 0)
+                await keep_rows(site, writer, {revision: head.version if head else 0})
             elif not order.dry_run:
                 # It is a new write, so it lists keys as they are now. The versions that it saw may be given up.
                 write = await over(site.stores, head, Write(revision, request=request))

@@ -10,7 +10,7 @@ from array import array
 from collections import Counter, deque
 from collections.abc import Callable
 from functools import cache, partial
-from itertools import chain
+from itertools import chain, islice, takewhile
 
 from msgspec.structs import replace
 
@@ -23,6 +23,7 @@ from siteswitch.operations.survey import Survey
 from siteswitch.protocol import quorum
 from siteswitch.protocol.cases import SiteStatus, Status, StoreLag
 from siteswitch.protocol.journal import DURABLE, STORES, Carriage, Intent, Lane, State, Store, whole_through
+from siteswitch.protocol.keys import key_hash
 from siteswitch.protocol.ledger import Batch, Ledger
 from siteswitch.protocol.messages.transfers import Copied, Left
 from siteswitch.protocol.operations import Operation
@@ -40,6 +41,8 @@ from siteswitch.site import Site
 from siteswitch.stores.sharded import Stores
 
 _WRITES_KEPT = 200_000
+_LISTERS_KEPT = 50_000
+_HALVES, _LISTED = 1 << 62, 1 << 32
 _MOST_UNREAD = 20_000
 _SILENT_S = 2.0
 _FEW_SHARDS = 3
@@ -55,10 +58,41 @@ def _writes_of(batch: Batch, delivered: Version) -> list[Intent]:
 
 def _hash(stores: Stores, intent: Intent) -> int:
     """It is odd for a write whose data is in the journal. The standby may trail by that, but no failover loses it,
-    unless the writer is alone with the journal. Half of it, divided by the number of cells, leaves the key's cell."""
+    unless the writer is alone with the journal. Half of it, divided by the number of cells, leaves the key's cell.
+    The quotient ends in its `key_hash`."""
     cells = len(stores.cells)
-    half = (hash(intent.key) >> 2) // cells * cells + stores.shard_index(intent.key)
-    return half << 1 | (intent.carriage >= Carriage.CARRIED)
+    name = hash(intent.key) % (_HALVES // cells // _LISTED) * _LISTED + key_hash(intent.key)
+    return (name * cells + stores.shard_index(intent.key)) << 1 | (intent.carriage >= Carriage.CARRIED)
+
+
+class _Listers:
+    """The recent puts that list other keys. Each is unavailable if one of those is lost, wherever its own data is."""
+
+    def __init__(self, stores: Stores) -> None:
+        self._stores = stores
+        self._puts: dict[int, tuple[Version, tuple[int, ...]]] = {}
+        """By the odd hash of its key, each key's latest."""
+        self._spilled, self._spilled_through = 0, 0
+
+    def add(self, writes: list[Intent], verified: Version) -> None:
+        for put in (put for put in writes if put.lists):
+            before = self._puts.pop(key := _hash(self._stores, put) | 1, (0, ()))
+            self._puts[key] = max(before, (put.version, put.lists))
+        for key in list(takewhile(lambda key: self._puts[key][0] <= verified, self._puts)):
+            del self._puts[key]
+        self._spilled *= self._spilled_through > verified
+        for key in list(islice(self._puts, max(0, len(self._puts) - _LISTERS_KEPT))):
+            self._spilled, self._spilled_through = self._spilled + 1, max(self._spilled_through, self._puts.pop(key)[0])
+
+    def count(self, at_risk: set[int], latest: list[Intent], *, or_others: bool) -> int:
+        """Those that are not among these keys, and that list one of them. `or_others` if more may be at risk."""
+        if not (at_risk or or_others):
+            return 0
+        listed = {(key >> 1) // len(self._stores.cells) % _LISTED for key in at_risk}
+        puts = [(key, lists) for key, (_, lists) in self._puts.items()]
+        puts += ((_hash(self._stores, put) | 1, put.lists) for put in latest if put.lists)
+        keys = {key for key, lists in puts if or_others or not listed.isdisjoint(lists)}
+        return sum(key not in at_risk and key - 1 not in at_risk for key in keys) + self._spilled
 
 
 class _Backlog:
@@ -146,7 +180,7 @@ class Observer:
         self.jobs = Jobs()
         self._cells = {name: Cells(site, name) for name in site.config.sites}
         self._backlogs: dict[str, dict[Store, _Backlog]] = {}
-        self._ledger = Ledger(0)
+        self._ledger, self._listers = Ledger(0), _Listers(site.stores)
         self._flaws: dict[str, str] = {}
         """What each site's adopted tables and buckets were last known to lack."""
         self._troubles: dict[str, str] = {}
@@ -226,12 +260,16 @@ class Observer:
         self._backlogs = {
             site: {store: _Backlog(store, self._site.stores, self._ledger.read) for store in STORES} for site in sites
         }
+        self._listers = _Listers(self._site.stores)
         async for batch in self._journal.follow(self._ledger, pace_s=0.1):
             if not self._prune():
                 return
             if puts := [i.carriage >= Carriage.CARRIED for i in batch.committed if not (i.deleted or i.basis)]:
                 self._puts.append((batch.elapsed_ms, len(puts), sum(puts)))
             writes = _writes_of(batch, max((tip.delivered_through for tip in self._journal.tips.values()), default=0))
+            self._listers.add(
+                writes, min(of_site[store].mark for of_site in self._backlogs.values() for store in DURABLE)
+            )
             for store in STORES:
                 intents = [self._as_carried(intent) for intent in writes if _concerns(intent, store)]
                 for backlogs in self._backlogs.values():
@@ -300,9 +338,9 @@ class Observer:
             and all(self._marks(standby).get(store, 0) >= journal.tip.start for store in DURABLE)
         ):
             at_risk = {key for store in DURABLE for key in keys(standby, store) if key % 2 == 0 or state.alone}
-            status.at_risk_keys = len(at_risk) + max(
-                self._backlogs[standby][store].spilled(carried_too=state.alone) for store in DURABLE
-            )
+            spilled = max(self._backlogs[standby][store].spilled(carried_too=state.alone) for store in DURABLE)
+            listers = self._listers.count(at_risk, latest or [], or_others=spilled > 0)
+            status.at_risk_keys = len(at_risk) + spilled + listers
         return status
 
     def _behind_by_cell(self, name: str, site: SiteStatus, latest: list[Intent] | None) -> list[int | None]:

@@ -87,6 +87,10 @@ def by_key(findings: Iterable[Finding]) -> dict[Key, list[Finding]]:
     return grouped
 
 
+def replayed(stranded: Version) -> Ending:
+    return Ending("restored", f"{show(stranded)} was replayed")
+
+
 def conflict_over(stranded: Version, why: str = "") -> Ending:
     return Ending("conflict", f"the stranded write is {show(stranded)}{why and f': {why}'}", stranded)
 

@@ -30,12 +30,18 @@ async def salvage(site: Site, cell: Cell, lost: Sequence[Intent]) -> list[Intent
 
 
 async def salvage_at_rejoin(site: Site, cell: Cell, below: Version) -> None:
-    """Once the voided writes are listed. A put whose parcel was never safe would have waited for its outcome, and its
-    finding now says so."""
+    """Once the voided writes are listed. A put whose parcel was never safe would have waited for its outcome."""
     async for losses in pages_of_losses(cell.rows, _PAGE, below=below, unreleased=True):
         keys = list({loss.intent.key: None for loss in losses})
         held = {row.version for stores in (site.stores, site.peer) for row in await stores.stranded(keys)}
         absent = await salvage(site, cell, [loss.intent for loss in losses if loss.intent.version not in held])
-        if waited := await never_safe(site, [put.version for put in absent]):
-            lines = [line for line in await site.stores.findings_of(keys, "open") if line.version in waited]
-            await cell.findings.record([replace(one, not_early=True, reopened=one.reopened + 1) for one in lines])
+        waited = await never_safe(site, [put.version for put in absent])
+        await note_waited(site, [put for put in absent if put.version in waited])
+
+
+async def note_waited(site: Site, puts: Sequence[Intent]) -> None:
+    """None of these lost puts can have been acknowledged without a recorded commit."""
+    versions, keys = {put.version for put in puts}, list({put.key: None for put in puts})
+    lines = [line for line in await site.stores.findings_of(keys, "open") if line.version in versions]
+    if lines := [replace(line, not_early=True, reopened=line.reopened + 1) for line in lines if not line.not_early]:
+        await site.stores.casebook.record(lines)

@@ -4,7 +4,7 @@ One that a failover left out was acknowledged to nobody, and is dropped. A hole 
 is kept as a conflict.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from functools import partial
 
 import msgspec
@@ -31,7 +31,9 @@ from siteswitch.replication.losses import set_aside
 from siteswitch.site import Site
 from siteswitch.stores.base import NotSent
 
-_WRITE_S = 60.0
+_WRITE_S, _ROW_S = 60.0, 0.01
+_DELETES_ABOVE = """SELECT EXISTS (SELECT FROM siteswitch_tables.changed()
+                    WHERE image IS NULL AND siteswitch_tables.head_version(kind, name) > $1)"""
 
 
 async def repair_rows(means: Means, findings: list[Finding]) -> Repaired:
@@ -109,15 +111,20 @@ async def _unplaced(means: Means, findings: Sequence[Finding], _at_peer: bool) -
     )
 
 
-async def keep_row(site: Site, writer: Writer, revision: Revision, over: Version) -> None:
-    """Writes a stranded row over this version, as an application would, so its constraints and triggers apply."""
+async def keep_rows(site: Site, writer: Writer, rows: Mapping[Revision, Version], *, spare_later: bool = False) -> None:
+    """Writes each stranded row over that version, in one transaction. It does so as an application would, so the
+    constraints and triggers apply. With `spare_later`, it fails if those would delete a write newer than these."""
     tables, journal = site.stores.tables(), Transactions(site, writer)
     assert tables
-    image = None if revision.deleted else bytes(msgspec.json.decode(revision.data, type=_Data).row).decode()
     try:
-        async with tables.database.session(_WRITE_S) as connection:
+        async with tables.database.session(_WRITE_S + len(rows) * _ROW_S) as connection:
             await transactions.begin(connection)
-            await connection.execute("SELECT siteswitch_tables.rewrite($1, $2, $3, $4)", *revision.key, image, over)
+            for row, over in rows.items():
+                image = None if row.deleted else bytes(msgspec.json.decode(row.data, type=_Data).row).decode()
+                await connection.execute("SELECT siteswitch_tables.rewrite($1, $2, $3, $4)", *row.key, image, over)
+            if spare_later and await connection.fetchval(_DELETES_ABOVE, max(row.version for row in rows)):
+                await transactions.roll_back(connection)
+                raise ConditionFailed("It would also delete a row that has been written since.")
             await transactions.commit(connection, lambda step: step(journal))
     except NotSent as error:
         raise ConditionFailed(str(error)) from error

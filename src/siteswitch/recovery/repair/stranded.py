@@ -15,7 +15,7 @@ from siteswitch.guard.writes import Receipt
 from siteswitch.payload import Payload
 from siteswitch.protocol import lost_writes, repair
 from siteswitch.protocol.cases import Finding
-from siteswitch.protocol.findings import OPEN, Ending, by_key, conflict_over, end
+from siteswitch.protocol.findings import OPEN, Ending, by_key, conflict_over, end, replayed
 from siteswitch.protocol.journal import Intent, Loss
 from siteswitch.protocol.keys import Key, Revision, Write
 from siteswitch.protocol.lost_writes import dossiers
@@ -165,7 +165,7 @@ async def replay_write(means: Means, plan: Plan) -> Ending | None:
         if (current := await means.newest.submit(revision.key)) and lost_writes.is_same(revision, current):
             return Ending("restored", f"{show(current.version)} has written the same again")
         return await _keep_as_conflict(means, revision, body)
-    return Ending("restored", f"{show(revision.version)} was replayed") if receipt else OPEN
+    return replayed(revision.version) if receipt else OPEN
 
 
 async def _keep_as_conflict(means: Means, revision: Revision, body: Payload | None = None) -> Ending | None:
