@@ -1,7 +1,9 @@
 """A keeper's parcel files, and the scribe's budget for a link."""
 
 import os
+import struct
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 
@@ -41,6 +43,35 @@ async def test_a_failed_write_spoils_neither_the_parcels_before_it_nor_those_aft
                 await files.put([(2, b"two")])
         await files.put([(3, b"three")])
         assert await files.get([1, 3], 100) == [b"one", b"three"]
+
+
+def flip_a_bit(path):
+    with path.open("r+b") as file:
+        file.seek(-1, os.SEEK_END)
+        file.write(b"n")
+
+
+@pytest.mark.parametrize("harm", [flip_a_bit, Path.unlink, lambda path: os.truncate(path, 0)])
+@pytest.mark.parametrize("ended", [False, True])
+@pytest.mark.parametrize("asked", [False, True])
+async def test_a_harmed_file_is_noticed_once_and_a_new_copy_takes_its_place(tmp_path, harm, ended, asked):
+    with closing(ParcelFiles(tmp_path)) as files:
+        await files.put([(1, b"one"), (2, b"two")])
+        await files.erase(int(ended))
+        await files.check()
+        assert (await files.get([2], 100), files.take_damage()) == ([b"two"], 0)
+        harm(*tmp_path.glob("*parcels"))
+        await (files.get([2], 100) if asked else files.check())
+        assert (await files.get([2], 100), files.take_damage()) == ([None], 2)
+        await files.put([(2, b"two")])
+        await files.check()
+        assert (await files.get([2], 100), files.take_damage()) == ([b"two"], 0)
+
+
+async def test_a_file_of_release_0_6_0_has_no_checksums_and_is_read(tmp_path):
+    (tmp_path / "7-7-0123456789abcdef.parcels").write_bytes(struct.pack(">qI", 7, 5) + b"seven")
+    with closing(ParcelFiles(tmp_path)) as files:
+        assert (await files.get([7], 100), files.take_damage()) == ([b"seven"], 0)
 
 
 def test_a_budget_keeps_a_thin_links_queue_short_and_opens_again_with_the_link():

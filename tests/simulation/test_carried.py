@@ -166,7 +166,9 @@ async def lose_a_large_put_over_a_small_one(scene):
     status = await scene.status()
     assert (small.carried, large.carried, status.at_risk_keys, status.carried_share) == (True, False, 1, 0.6667)
     async with scene.failed_over():
-        assert (await scene.shown(), scene.findings()) == (small.version, [(FILE, "lost"), (PAGE, "resurrected")])
+        assert (await scene.shown(), scene.findings()) == ("unavailable", [(FILE, "lost"), (PAGE, "resurrected")])
+        await scene.operator.order(Reconcile(give_up_on="east"))
+        assert await scene.shown() == small.version
 
 
 def test_only_a_bare_put_is_at_risk_and_its_key_falls_back_to_the_carried_one():

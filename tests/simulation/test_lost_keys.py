@@ -1,19 +1,36 @@
-"""Open bugs in what a site serves, keeps and reports after it has lost writes."""
+"""What a site serves, keeps and reports after it has lost writes."""
 
 import asyncio
+from dataclasses import replace
 from functools import partial
 
 import pytest
-from steps import FILE, PAGE, holds
-from test_carried import BARE, CARRYING, play
+from steps import FILE, PAGE, until
+from test_carried import BARE, CARRYING, offences
+from test_one_bad_shard import BAD
 
-from siteswitch.guard import Condition
-from siteswitch.protocol.operations import Failover, Reconcile, Rejoin
+from siteswitch.guard import Condition, Missing
+from siteswitch.protocol.journal import LANES
+from siteswitch.protocol.operations import Failover, Reconcile, Rejoin, Resolve
+from siteswitch.protocol.versions import show
+from siteswitch.recovery.losses.safekeeping import Safekeeper
 from siteswitch_lab.simulation.application import KIND, transact
-from siteswitch_lab.simulation.clients import PAGES
+from siteswitch_lab.simulation.clients import FILES, PAGES
+from siteswitch_lab.simulation.stores.rows import Tables
+
+ALONE = Failover("west", confirm_down=("east", "witness"), accept_missed_deletes=True)
 
 
-async def give_up_past_an_early_put(scene):
+def states(scene, key=FILE):
+    return [line.state for line in scene.world.storage.sites["west"].findings(each=True) if line.key == key]
+
+
+async def rejoin(scene, outcome="done"):
+    await asyncio.sleep(8)
+    assert (await scene.operator.order(Rejoin("east"))).outcome == outcome
+
+
+async def put_with_the_witness_down(scene):
     with scene.faults.stopped("witness"):
         await asyncio.sleep(5)
         scene.stall()
@@ -22,71 +39,201 @@ async def give_up_past_an_early_put(scene):
         await asyncio.sleep(0.5)
         with scene.faults.stopped("east"):
             scene.ending.close()
-            await scene.operator.order(Failover("west", confirm_down=("east", "witness"), accept_missed_deletes=True))
+            await scene.operator.order(ALONE)
             await scene.operator.order(Reconcile(give_up_on="east"))
             assert scene.operator.writer == "west"
-            return (await put).outcome != "acknowledged" or await scene.shown() == put.result().version
+            assert (await put).outcome != "acknowledged" or await scene.shown() == put.result().version
+
+
+def test_no_put_is_acknowledged_without_its_outcome_while_a_place_is_silent():
+    assert offences(put_with_the_witness_down) == []
+
+
+async def lose_two_places_at_once(scene):
+    scene.stall()
+    scene.lose_outcomes()
+    put = await scene.put()
+    await asyncio.sleep(0.2)
+    with scene.faults.stopped("east", "witness"):
+        scene.ending.close()
+        await scene.operator.order(ALONE)
+        assert (put.carried, await scene.shown()) == (True, "unavailable")
+        await scene.operator.order(Reconcile(give_up_on="east"))
+        assert (states(scene), await scene.shown()) == (["conflict"], "absent")
+        assert (await scene.operator.order(Resolve(FILE, "stranded"))).outcome == "done"
+        assert (await scene.clients.read(FILE, "west")).found.body.read() == put.change.body
+
+
+def test_a_give_up_keeps_the_parcel_of_a_put_with_no_outcome_as_a_conflict():
+    assert offences(lose_two_places_at_once) == []
+
+
+async def rejoin_past_a_put_in_flight(scene):
+    held = scene.hold_next_put(5)
+    scene.put()
+    await until(lambda: held and len(scene.held_by()) == 3)
+    with scene.faults.stopped("east", "witness"):
+        scene.ending.close()
+        await scene.operator.order(ALONE)
+    await rejoin(scene)
+    assert (states(scene), await scene.shown()) == (["conflict"], "absent")
+
+
+def test_a_rejoin_closes_a_put_that_was_in_flight_without_applying_it():
+    assert offences(rejoin_past_a_put_in_flight) == []
 
 
 async def take_a_lost_files_name(scene):
     scene.stall()
-    await scene.put(**BARE)
+    first = await scene.put(condition=Condition(exists=False), **BARE)
     await scene.put(PAGE, links=(FILE,))
     async with scene.failed_over():
+        assert (await scene.put(site="west", condition=Condition(exists=False))).outcome == "refused"
         assert await scene.shown(PAGE) == "unavailable"
-        rival = await scene.put(site="west", condition=Condition(exists=False))
-        return rival.outcome != "acknowledged" and await scene.shown(PAGE) == "unavailable"
+    await rejoin(scene)
+    assert (await scene.clients.read(FILE, "west")).found.data == first.change.data
 
 
-async def read_a_key_whose_edit_is_lost(scene):
-    await scene.put()
+def test_a_create_only_put_cannot_take_a_lost_files_name():
+    assert offences(take_a_lost_files_name) == []
+
+
+async def listed(scene):
+    guard, names, after = scene.world.services["west-web-0"], [], ""
+    try:
+        while after is not None:
+            page = await scene.world.ask("west-web-0", guard.keys(FILE[0], after), 5)
+            names, after = [*names, *(one.name for one in page.keys)], page.next
+    except Missing:
+        names.append("unavailable")
+    return names
+
+
+async def lose_an_edit(ending, scene):
+    await scene.put(FILES[0])
+    older = await scene.put()
+    await asyncio.sleep(2)
+    assert await scene.shown() == older.version  # West now holds it, and has it in its cache.
     scene.stall()
-    await scene.put(**BARE)
+    unchanged = Condition(one_of=(older.version,))
+    edit = await scene.put(condition=unchanged, idempotent=True, **BARE)
     async with scene.failed_over():
-        assert scene.findings() == [(FILE, "lost")]
-        return await scene.shown() == "unavailable"
+        assert [await scene.shown(), await scene.shown()] == ["unavailable"] * 2
+        assert await listed(scene) == [FILES[0][1], "unavailable"]
+        assert (await scene.put(site="west", condition=unchanged)).outcome == "refused"
+        if ending == "given up":
+            await scene.operator.order(Reconcile(give_up_on="east"))
+            assert await scene.shown() == older.version
+        elif ending == "deleted":
+            await scene.put(site="west", deleted=True)
+            assert await scene.shown() == "absent"
+        else:
+            again = await (scene.resend(edit) if ending == "resent" else scene.put(site="west"))
+            assert await scene.shown() == again.version
+        assert "unavailable" not in await listed(scene)
 
 
-async def rejoin_with_an_unseen_delete_of_a_row(scene):
-    world, faults = scene.world, scene.faults
-    assert (await transact(world, "east-web-0", ["row-0"])).outcome == "acknowledged"
+@pytest.mark.parametrize("ending", ["given up", "deleted", "resent", "written again"])
+def test_a_key_whose_newest_write_is_lost_is_unavailable_until_it_is(ending):
+    assert offences(partial(lose_an_edit, ending)) == []
+
+
+async def rejoin_with_unseen_deletes_of_rows(scene):
+    world, faults, names = scene.world, scene.faults, ["row-0", "row-1"]
+    assert (await transact(world, "east-web-0", names)).outcome == "acknowledged"
     await asyncio.sleep(2)
     with faults.stopped("west"):
         await asyncio.sleep(5)
-        assert (await transact(world, "east-web-0", ["row-0"], deletes=1)).outcome == "acknowledged"
+        assert (await transact(world, "east-web-0", names, deletes=2)).outcome == "acknowledged"
         scene.ending.enter_context(faults.stopped("east", "witness"))
         world.storage.sites["east"].rows[0].outbox = []
     await asyncio.sleep(3)
-    await scene.operator.order(Failover("west", confirm_down=("east", "witness"), accept_missed_deletes=True))
+    await scene.operator.order(ALONE)
+    later = await transact(world, "west-web-0", ["row-1"])
     scene.ending.close()
-    await asyncio.sleep(8)
-    assert (await scene.operator.order(Rejoin("east"))).outcome == "done"
-    return all(site.rows[0].head((KIND, "row-0")).deleted for site in world.storage.sites.values())
+    await rejoin(scene)
+    for site in world.storage.sites.values():
+        unchanged, changed = (site.rows[0].head((KIND, name)) for name in names)
+        assert (unchanged.deleted, changed.version) == (True, later.revisions[0].version)
+    assert [states(scene, (KIND, name)) for name in names] == [["restored"], ["conflict"]]
+
+
+def test_a_missed_delete_of_a_row_stands_at_the_rejoin_and_spares_a_later_write():
+    assert offences(rejoin_with_unseen_deletes_of_rows) == []
 
 
 async def list_a_file_that_is_at_risk(scene):
+    await scene.put(FILES[0])
     scene.stall()
     await scene.put(**BARE)
-    for page in PAGES[:3]:
-        assert (await scene.put(page, links=(FILE,))).carried
-    return (await scene.status()).at_risk_keys >= 4
+    for page, file in zip(PAGES, [FILE, FILE, FILE, FILES[0]], strict=False):
+        assert (await scene.put(page, links=(file,))).carried
+    assert (await scene.status()).at_risk_keys == 4
+    await asyncio.sleep(2)
+    assert (await scene.status()).at_risk_keys == 4
+    scene.ending.close()
+    await asyncio.sleep(25)
+    assert (await scene.status()).at_risk_keys == 0
 
 
-OPEN = {
-    give_up_past_an_early_put: "An incomplete failover drops an acknowledged put whose parcel it holds.",
-    take_a_lost_files_name: "A create-only put takes a lost file's name, and its page is served with that upload.",
-    read_a_key_whose_edit_is_lost: "A key whose newest write is lost is served as its older version.",
-    rejoin_with_an_unseen_delete_of_a_row: "The rejoin puts back an adopted row whose delete a lone site had missed.",
-    list_a_file_that_is_at_risk: "The keys at risk leave out the pages that list a file at risk.",
-}
+def test_the_keys_at_risk_include_the_pages_that_list_one():
+    assert offences(list_a_file_that_is_at_risk) == []
 
 
-@pytest.mark.parametrize(
-    "script",
-    [
-        pytest.param(script, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
-        for script, reason in OPEN.items()
-    ],
-)
-def test_a_loss_leads_to_no_wrong_answer(script):
-    assert holds(partial(play, script), CARRYING)
+async def make_a_conflict(scene, puts=1):
+    scene.stall()
+    lost = [await scene.put(**BARE) for _ in range(puts)]
+    async with scene.failed_over():
+        await scene.put(site="west")
+    return [put.version for put in lost]
+
+
+async def rebuild_a_site_while_a_conflict_waits(scene):
+    [stranded], east = await make_a_conflict(scene), scene.world.storage.sites["east"]
+    await rejoin(scene)
+    await asyncio.sleep(30)
+    scene.faults.loses_data = True
+    east.rows[0].restore(Tables(marks={lane: [0] for lane in LANES}))
+    for server in (*east.servers["casebook"], *east.servers["blobs"]):
+        server.store.wipe()
+    await until(lambda: east.rows[0].tables.marks["blobs"][0] > stranded)
+    assert stranded in east.rows[0].tables.stranded and (FILE, stranded) in east.bodies["blobs"].objects
+
+
+def test_a_full_copy_does_not_end_before_it_has_the_conflicts(monkeypatch):
+    monkeypatch.setattr(Safekeeper, "look", lambda _: asyncio.sleep(0))
+    assert offences(rebuild_a_site_while_a_conflict_waits, replace(CARRYING, journal_records=150)) == []
+
+
+async def give_up_a_write_above_a_conflict(scene):
+    kept, gone = await make_a_conflict(scene, puts=2)
+    world, scene.faults.loses_data = scene.world, True
+    del world.storage.sites["east"].bodies["blobs"].objects[FILE, gone]
+    await rejoin(scene, "needs_attention")
+    await scene.operator.order(Reconcile(give_up_on="east"))
+    reading = world.services["west-controller-0"].findings(world.state().operation)
+    [line] = await world.ask("west-controller-0", reading, 5)
+    assert (line.version, line.state) == (kept, "conflict") and line.note.endswith(f"given up: {show(gone)}")
+
+
+def test_a_keys_line_names_a_write_that_was_given_up():
+    assert offences(give_up_a_write_above_a_conflict) == []
+
+
+async def put_to_a_shard_that_waits(scene):
+    with scene.faults._down([scene.world.storage.sites["west"].servers["rows"][1]]), scene.faults.stopped("east"):
+        await scene.operator.order(Failover("west"))
+    with scene.faults._down([scene.world.storage.sites["west"].servers["rows"][1]]):
+        await asyncio.sleep(5)
+        began = scene.world.loop.now
+        assert (await scene.put(BAD[0], "west", links=(), idempotent=False)).outcome == "refused"
+        assert scene.world.loop.now - began < 3
+
+
+async def learn_the_key_and(script, scene):
+    await scene.put(BAD[0], "west", links=())
+    await script(scene)
+
+
+def test_a_put_to_a_shard_that_a_failover_left_behind_is_refused_without_a_long_wait():
+    assert offences(partial(learn_the_key_and, put_to_a_shard_that_waits), replace(CARRYING, shards=2)) == []

@@ -8,10 +8,11 @@ from steps import FILE, PAGE
 from test_carried import offences
 
 from siteswitch.guard import Payload
+from siteswitch.journal.parcels import fetch_parcels
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.file_notes import FileChange
-from siteswitch.protocol.messages.parcels import Keep
-from siteswitch.protocol.operations import Switch
+from siteswitch.protocol.messages.parcels import FetchParcels, Keep
+from siteswitch.protocol.operations import Reconcile, Switch
 from siteswitch_lab.simulation import layout
 from siteswitch_lab.simulation.layout import ALL, Layout
 
@@ -49,6 +50,7 @@ async def put_over_a_carried_file_with_a_late_parcel(scene):
     second = await scene.put()
     assert (first.carried, second.outcome, second.carried) == (True, "acknowledged", False)
     async with scene.failed_over():
+        await scene.operator.order(Reconcile(give_up_on="east"))
         assert await scene.shown() == first.version
 
 
@@ -92,3 +94,47 @@ async def lose_the_site_after_storing(how, scene):
 @pytest.mark.parametrize("how", ["replaced", "stored again"])
 def test_a_small_file_that_the_guard_writes_for_an_application_is_carried(how):
     assert offences(partial(lose_the_site_after_storing, how), DEFAULTS) == []
+
+
+async def hold_a_parcel_everywhere(scene):
+    scene.ending.enter_context(scene.faults._down(scene.faults._servers("west")))
+    put = await scene.put()
+    await asyncio.sleep(1)
+    assert len(scene.held_by()) == 3
+    return put.version
+
+
+async def lose_a_parcel(how, scene):
+    version, shelf = await hold_a_parcel_everywhere(scene), scene.world.disks["witness-keeper-0"].shelf
+    if how == "damaged":
+        shelf.damage(version)
+    else:
+        with scene.faults.stopped("witness"):
+            del shelf.parcels[version]
+    await asyncio.sleep(8)
+    assert version in shelf.parcels
+
+
+@pytest.mark.parametrize("how", ["damaged", "gone while it was stopped"])
+def test_a_keeper_fetches_a_parcel_again_that_is(how):
+    assert offences(partial(lose_a_parcel, how), DEFAULTS) == []
+
+
+async def fetch_over_a_thin_link(scene):
+    async def in_turn(node, message, real):
+        async with link:
+            await asyncio.sleep(6)
+            return await real()
+
+    async def fetch_all():
+        one = partial(fetch_parcels, journal, journal.state.voters, [version], lambda _, sealed: sealed)
+        return await asyncio.gather(*(one() for _ in range(8)))
+
+    version, link = await hold_a_parcel_everywhere(scene), asyncio.Lock()
+    journal = scene.world.services["west-controller-0"]._site.journal
+    scene.intercept(FetchParcels, in_turn)
+    assert all(version in found for found, _ in await scene.world.ask("west-controller-0", fetch_all(), 50))
+
+
+def test_parcels_that_queue_on_a_thin_link_are_asked_for_only_once():
+    assert offences(fetch_over_a_thin_link, DEFAULTS) == []
