@@ -102,7 +102,8 @@ class ScriptedDesk:
         found = []
         start = bisect.bisect(self.lines, after[0], key=lambda line: line.key) if after else 0
         for line in map(self.lines.__getitem__, range(start, len(self.lines))):
-            if not states or line.state in states:
+            hidden = not each and found and found[-1].key == line.key and operation
+            if not hidden and (not states or line.state in states):
                 found.append(line)
             if len(found) == limit:
                 break

@@ -42,7 +42,10 @@ def _false(history: History, failover: Failover, key_history: KeyHistory, line: 
         reads = (read for read in key_history.reads if read.site == failover.site and read.sent > failover.step.end)
         if any(read.status == 200 and read.version == version for read in reads):
             return "lost, though the new writer served it"
-    if line.state == "conflict" and not _may_have_a_rival(history, key_history, version):
+    # After an incomplete failover, nothing may be left to say whether a put that was in flight was acknowledged.
+    unanswered = not any(call.version == version for call in key_history.acknowledged)
+    in_doubt = line.finding == "maybe_lost" and unanswered and not failover.step.result.get("complete")
+    if line.state == "conflict" and not in_doubt and not _may_have_a_rival(history, key_history, version):
         return "a conflict, though nothing was written above it"
     return ""
 
