@@ -6,6 +6,7 @@ import socket
 import ssl
 from urllib.parse import urlencode
 
+import msgspec
 import pytest
 
 from siteswitch.protocol.operations import Resolve, Switch
@@ -114,6 +115,17 @@ def test_pages_of_a_filtered_report_hold_each_line_once(pair):
         seen += [line["key"] for line in page["findings"]]
         query["after"] = page["next"]
     assert seen == sorted(f"Page-{n}" for n in range(0, 12_000, 100))
+
+
+def test_a_search_and_the_list_of_what_was_given_up_find_a_write_behind_its_keys_line(pair):
+    pair.east.lose(["Plan"])
+    [line] = pair.east.lines
+    pair.east.lines.append(msgspec.structs.replace(line, version=line.version - 1, state="given_up", actor="ada"))
+
+    def actors(query):
+        return [line["actor"] for line in pair.call(f"/api/report/findings?operation=f1{query}")[2]["findings"]]
+
+    assert [*map(actors, ["", "&search=plan", "&search=ada", "&state=given_up"])] == [[None], [None], ["ada"], ["ada"]]
 
 
 def test_exports_keep_every_title_and_start_no_formula(pair, titles):

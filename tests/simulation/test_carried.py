@@ -16,7 +16,7 @@ from siteswitch.protocol import early
 from siteswitch.protocol.journal import LANES, Carriage
 from siteswitch.protocol.messages.parcels import FetchParcels, Keep, Ship
 from siteswitch.protocol.messages.scribes import Confirm, Intend, Settle
-from siteswitch.protocol.operations import Failover, Reconcile, Rejoin, Switch
+from siteswitch.protocol.operations import Failover, Reconcile, Rejoin, Resolve, Switch
 from siteswitch.replication import parcels
 from siteswitch.scribe import office, term
 from siteswitch_lab.simulation.application import transact
@@ -484,12 +484,14 @@ async def go_on_alone_past_an_early_put(heard, scene):
         await scene.operator.order(Failover("west", confirm_down=("east", "witness"), accept_missed_deletes=True))
         await restore()
     await asyncio.sleep(5)
-    assert (await scene.operator.order(Rejoin("east"))).outcome == "needs_attention"
-    assert scene.findings() == [(FILE, "maybe_lost")]
+    assert (await scene.operator.order(Rejoin("east"))).outcome == "done"
+    assert [(f.finding, f.state) for f in scene.world.storage.sites["west"].findings()] == [("maybe_lost", "conflict")]
+    await scene.operator.order(Resolve(FILE, "stranded"))
+    assert (await scene.clients.read(FILE, "west")).found.data == put.result().change.data
 
 
 @pytest.mark.parametrize("heard", [True, False])
-def test_an_early_put_that_an_incomplete_failover_left_out_stays_listed_if_no_site_has_it(heard):
+def test_an_early_put_that_an_incomplete_failover_left_out_is_a_conflict_if_no_site_has_it(heard):
     assert offences(partial(go_on_alone_past_an_early_put, heard)) == []
 
 

@@ -221,19 +221,12 @@ def test_a_keys_line_names_a_write_that_was_given_up():
 
 
 async def put_to_a_shard_that_waits(scene):
+    await scene.put(BAD[0], "west", links=())  # West's guard learns that shard's sealing key.
     with scene.faults._down([scene.world.storage.sites["west"].servers["rows"][1]]), scene.faults.stopped("east"):
         await scene.operator.order(Failover("west"))
-    with scene.faults._down([scene.world.storage.sites["west"].servers["rows"][1]]):
-        await asyncio.sleep(5)
-        began = scene.world.loop.now
-        assert (await scene.put(BAD[0], "west", links=(), idempotent=False)).outcome == "refused"
-        assert scene.world.loop.now - began < 3
-
-
-async def learn_the_key_and(script, scene):
-    await scene.put(BAD[0], "west", links=())
-    await script(scene)
+        put = await scene.put(BAD[0], "west", links=(), idempotent=False)
+        assert put.outcome == "refused" and put.end - put.start < 3
 
 
 def test_a_put_to_a_shard_that_a_failover_left_behind_is_refused_without_a_long_wait():
-    assert offences(partial(learn_the_key_and, put_to_a_shard_that_waits), replace(CARRYING, shards=2)) == []
+    assert offences(put_to_a_shard_that_waits, replace(CARRYING, shards=2)) == []

@@ -7,12 +7,13 @@ import pytest
 from steps import FILE, PAGE
 from test_carried import offences
 
+from siteswitch.auditor import auditor
 from siteswitch.guard import Payload
 from siteswitch.journal.parcels import fetch_parcels
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.file_notes import FileChange
 from siteswitch.protocol.messages.parcels import FetchParcels, Keep
-from siteswitch.protocol.operations import Reconcile, Switch
+from siteswitch.protocol.operations import Reconcile, Rejoin, Switch
 from siteswitch_lab.simulation import layout
 from siteswitch_lab.simulation.layout import ALL, Layout
 
@@ -138,3 +139,24 @@ async def fetch_over_a_thin_link(scene):
 
 def test_parcels_that_queue_on_a_thin_link_are_asked_for_only_once():
     assert offences(fetch_over_a_thin_link, DEFAULTS) == []
+
+
+async def give_up_a_site_that_has_no_key(sharing, scene):
+    async with scene.failed_over():
+        await scene.operator.order(Reconcile(give_up_on="east"))
+        sharing.append(True)
+        await asyncio.sleep(5)
+        assert scene.world.storage.sites["west"].rows[0].tables.sealing_keys
+        put = await scene.put(site="west")
+        assert (put.outcome, put.carried) == ("acknowledged", False)
+    await asyncio.sleep(8)
+    await scene.operator.order(Rejoin("east"))
+    await asyncio.sleep(5)
+    await scene.put(site="west")  # It makes the guard ask for the key again.
+    assert (await scene.put(site="west")).carried
+
+
+def test_puts_go_bare_until_the_other_site_has_held_the_key(monkeypatch):
+    sharing, share = [], auditor.share_keys
+    monkeypatch.setattr(auditor, "share_keys", lambda *given: share(*given) if sharing else asyncio.sleep(0))
+    assert offences(partial(give_up_a_site_that_has_no_key, sharing), DEFAULTS) == []

@@ -25,7 +25,9 @@ class Packer:
     def __init__(self, site: Site) -> None:
         self._site, self._most_bytes = site, site.config.carry_bytes if can_carry(site.stores) else 0
         self._keys: dict[int, bytes] = {}
-        """By shard. Both sites' databases have them."""
+        """By shard."""
+        self._shared: set[int] = set()
+        """The shards whose key the other site has held. It could open no other's parcels."""
         self._asking: dict[int, asyncio.Task[None]] = {}
         self._asked_at: dict[int, float] = {}
 
@@ -34,7 +36,8 @@ class Packer:
         revision = put.revision
         times = _RENDERED_TIMES if self._site.config.kinds[revision.key[0]].render else 1
         small = max(len(revision.data), body_size(revision) / times, 1) <= self._most_bytes
-        if not small or (state and state.alone) or not await self._has_key(self._site.stores.shard_index(revision.key)):
+        shard = self._site.stores.shard_index(revision.key)
+        if not small or (state and state.alone) or not (await self._has_key(shard) and shard in self._shared):
             return Carriage.BARE
         early = self._site.config.acknowledge_early and put.condition is None and not put.basis
         return Carriage.EARLY if early and state and allows_early(state) else Carriage.CARRIED
@@ -58,7 +61,7 @@ class Packer:
 
     async def _has_key(self, shard: int) -> bool:
         asking, age_s = self._asking.get(shard), clock.now() - self._asked_at.get(shard, -math.inf)
-        if not asking or (asking.done() and age_s > (_KEY_S if shard in self._keys else _NO_KEY_S)):
+        if not asking or (asking.done() and age_s > (_KEY_S if shard in self._shared else _NO_KEY_S)):
             asking = self._asking[shard] = self._site.tasks.spawn(self._read_key(shard))
             self._asked_at[shard], age_s = clock.now(), 0
         if shard not in self._keys and age_s < _FIRST_KEY_S:
@@ -66,5 +69,6 @@ class Packer:
         return shard in self._keys
 
     async def _read_key(self, shard: int) -> None:
-        if key := sealing.agreed(await carrying(self._site.stores, shard).sealing_keys()):
+        if key := sealing.agreed(keys := await carrying(self._site.stores, shard).sealing_keys()):
             self._keys[shard] = key
+            (self._shared.add if sealing.is_shared(keys) else self._shared.discard)(shard)

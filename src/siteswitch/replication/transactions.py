@@ -62,7 +62,9 @@ async def share_keys(site: Site, shard: int = 0) -> None:
     if standing == "fenced" and sealing.agreed(await own.sealing_keys()):
         return
     beside = standing != "abandoned"
-    keys = await own.sealing_keys(await theirs.sealing_keys() if beside else ())
+    keys = await own.sealing_keys(held := await theirs.sealing_keys() if beside else [])
+    if (key := sealing.agreed(keys)) in held and not sealing.is_shared(keys):
+        await own.sealing_keys([sealing.delivered(key)])
     if not sealing.agreed(keys) and state.writer == site.name:
         await own.sealing_keys([sealing.offered(key := sealing.new_key())])
-        await own.sealing_keys(await theirs.sealing_keys([key]) if beside else [key])
+        await own.sealing_keys(await theirs.sealing_keys([key]) if beside else [key, sealing.made_alone(key)])

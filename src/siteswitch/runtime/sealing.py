@@ -25,6 +25,22 @@ def offered(key: bytes) -> bytes:
     return key + b"?"
 
 
+def made_alone(key: bytes) -> bytes:
+    """Kept beside a key that was made while the other site was given up."""
+    return key + b"!"
+
+
+def delivered(key: bytes) -> bytes:
+    """Kept beside such a key once the other site has held it."""
+    return key + b"+"
+
+
+def is_shared(keys: Sequence[bytes]) -> bool:
+    """Whether the other site has held the key to seal with."""
+    key = agreed(keys)
+    return bool(key) and (made_alone(key) not in keys or delivered(key) in keys)
+
+
 def agreed(keys: Iterable[bytes]) -> bytes:
     """The key to seal with, if there is one."""
     return min((key for key in keys if len(key) == _KEY_BYTES), default=b"")

@@ -1,0 +1,13 @@
+# A create-only put took a lost file's name
+
+**Found by** independent checks of the known limits and of the S3 gateway (K142).
+
+**How it showed.** A failover lost a file's creation. A second upload with `If-None-Match: *` succeeded, and the first one's page was served with it.
+
+**Cause.** Conditions were judged on the head, which for a lost key is no answer.
+
+**Fix.** A conditional put of a lost key gets 503, unless it is a resend. See [lost keys](../lost-keys.md).
+
+**Cost.** A conditional put with no body makes one more query.
+
+**Test.** tests/simulation/test_lost_keys.py.

@@ -1,0 +1,13 @@
+# A standby fetched the same parcels again and again
+
+**Found by** an independent check of carried puts, on a lab (K141).
+
+**How it showed.** At 1.3 Mbit/s, a standby received 73 MB for 20 MB of files, and its watermark never moved.
+
+**Cause.** Eight replies of 1 MiB queued on one connection, each with 15 s to arrive. The late ones filled the link and were thrown away.
+
+**Fix.** A call is given up only once no reply at all has come from that keeper for 15 s.
+
+**Cost.** None. A link that takes over 15 s for one reply is still too thin.
+
+**Test.** tests/simulation/test_parcels_in_recovery.py.

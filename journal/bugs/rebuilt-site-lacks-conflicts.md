@@ -1,0 +1,13 @@
+# A rebuilt site was ready before it had the conflicts
+
+**Found by** an independent check of restores, on a lab (K147).
+
+**How it showed.** `rejoin`, `audit` and `status` called a rebuilt site whole. The other was then lost, and with it four conflicts' writes.
+
+**Cause.** The full copy left them to a background task, for which nothing waited.
+
+**Fix.** A store's full copy takes its part of the conflicts before its watermark rises.
+
+**Cost.** A full copy takes that much longer.
+
+**Test.** tests/simulation/test_lost_keys.py.
