@@ -43,6 +43,7 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [readiness](readiness.md) | One verdict on a site, who looks for it, and how a move tries its new site |
 | [wire](wire.md) | The nodes speak a small protocol of their own, not gRPC. |
 | [carried-puts](carried-puts.md) | Small puts travel to the keepers beside the chain. |
+| [lost-keys](lost-keys.md) | A key whose newest write is lost is unavailable. |
 | [repair-at-once](repair-at-once.md) | A failover starts every repair that needs no rejoin. |
 | [one-home](one-home.md) | Each rule of recovery is written once. |
 | [one-bad-shard](one-bad-shard.md) | A dead shard leaves the other cells their caches. |

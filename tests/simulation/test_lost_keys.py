@@ -10,8 +10,11 @@ from test_carried import BARE, CARRYING, offences
 from test_one_bad_shard import BAD
 
 from siteswitch.guard import Condition, Missing
-from siteswitch.protocol.journal import LANES
+from siteswitch.protocol.cases import Finding
+from siteswitch.protocol.journal import LANES, Intent, Loss
+from siteswitch.protocol.lost_writes import Dossier
 from siteswitch.protocol.operations import Failover, Reconcile, Rejoin, Resolve
+from siteswitch.protocol.repair import Evidence, holds_up_the_rest
 from siteswitch.protocol.versions import show
 from siteswitch.recovery.losses.safekeeping import Safekeeper
 from siteswitch_lab.simulation.application import KIND, transact
@@ -160,6 +163,13 @@ async def rejoin_with_unseen_deletes_of_rows(scene):
 
 def test_a_missed_delete_of_a_row_stands_at_the_rejoin_and_spares_a_later_write():
     assert offences(rejoin_with_unseen_deletes_of_rows) == []
+
+
+def test_a_row_that_neither_site_has_holds_up_no_older_change():
+    key = KIND, "row-0"
+    line, losses = Finding("f", key, 9, "maybe_lost", ("rows",)), {9: Loss(Intent(key, 9), certain=False)}
+    unasked, asked = (Evidence(None, None, Dossier(), losses, {}, heard, give_up=False) for heard in (False, True))
+    assert holds_up_the_rest(line, unasked) and not holds_up_the_rest(line, asked)
 
 
 async def list_a_file_that_is_at_risk(scene):
