@@ -5,6 +5,7 @@ by a cascade either. The rest of a delete's transaction is applied with it, if t
 none of them has changed. Whatever is not applied becomes a conflict.
 """
 
+import logging
 from collections.abc import Sequence
 from itertools import chain
 from typing import NamedTuple
@@ -26,6 +27,7 @@ from siteswitch.runtime.faults import Fault
 from siteswitch.site import Site
 from siteswitch.stores.losses import pages_of_losses
 
+log = logging.getLogger(__name__)
 _PAGE = 500
 
 
@@ -79,7 +81,9 @@ async def _apply(site: Site, groups: list[list[_Rewrite]], left: dict[Version, _
         rows = dict(chain.from_iterable(some))
         try:
             await _write(site, writer, rows)
-        except (ConditionFailed, InvalidRequest, Overtaken):
+        except (ConditionFailed, InvalidRequest, Overtaken) as refusal:
+            if len(some) == 1:
+                log.warning("the delete of %s %r cannot be applied: %s", *some[0][0].row.key, refusal)
             for part in batches(some, (len(some) + 1) // 2) if len(some) > 1 else ():
                 await together_or_halved(part)
         except GuardError as error:
