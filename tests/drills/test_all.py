@@ -63,10 +63,17 @@ def test_the_simulated_seeds_of_the_loss_path_hold_the_other_ways_too(seed, way)
 
 
 @pytest.mark.long
+@pytest.mark.parametrize(("seed", "carry_bytes"), [(60931, ALL), (60859, MIXED)])
+def test_a_carrying_seed_that_once_failed_passes(seed, carry_bytes):
+    [outcome] = run_seeds([seed], carry_bytes=carry_bytes)
+    assert not outcome.offences, outcome.offences[0]
+
+
+@pytest.mark.long
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/simulator.md, the sixth run")
 @pytest.mark.parametrize(
     ("seed", "carry_bytes", "lose_data"),
-    [(60820, MIXED, True), (60937, ALL, True), (60931, ALL, False), (60859, MIXED, False)],
+    [(60820, MIXED, True), (60937, ALL, True)],
 )
 def test_a_simulated_seed_that_still_fails(seed, carry_bytes, lose_data):
     [outcome] = run_seeds([seed], carry_bytes=carry_bytes, lose_data=lose_data)

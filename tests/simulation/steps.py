@@ -73,6 +73,12 @@ async def until(condition):
         await asyncio.sleep(0.01)
 
 
+def beneath_the_loss(world, site, key):
+    """The whole version that a give-up would leave this lost key at."""
+    stores = world.storage.sites[site]
+    return (head := stores.shard(key).head(key)) and stores.is_whole(head) and head.version
+
+
 async def refuse(*_):
     raise StoreError
 

@@ -6,7 +6,7 @@ from functools import partial
 
 import pytest
 from msgspec import structs
-from steps import FILE, PAGE, away, write
+from steps import FILE, PAGE, away, beneath_the_loss, write
 
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.messages.keepers import Peek
@@ -51,7 +51,8 @@ async def fail_over_to_a_site_that_was_given_up_on(how, world, clients, faults, 
     world.events.tripwires["rows.stranded"] = lambda: [*map(world.loop.pause, repairers)]
     rejoin = asyncio.create_task(operator.order(Rejoin("east")))
     await asyncio.sleep(8)
-    assert (await clients.read(FILES[0], "east")).found.version == kept
+    assert world.state().sites["east"].standing == "member" and beneath_the_loss(world, "east", FILES[0]) == kept
+    assert (await clients.read(FILES[0], "east")).outcome == "unavailable"
     for process in repairers:
         world.loop.resume(process)
     await rejoin

@@ -708,15 +708,16 @@ async def lose_a_cells_cache_node(world, clients, faults, operator):
     edited, deleted, *others = [key for key in PAGES if Share(0).has(key, 2)]
     node = world.storage.sites["east"].servers["cache"][0]
     node.down += 1
-    calls = calls_of(world, "east-web-0")
+    calls, rows, data_asked = calls_of(world, "east-web-0"), world.storage.sites["east"].rows[0], set()
+    rows.read = lambda keys, most_bytes, read=rows.read: data_asked.add(most_bytes) or read(keys, most_bytes)
     assert all(await asyncio.gather(*(ask(world, "east-web-0", key) for key in others * 20)))
-    assert calls["rows.heads"] and not calls.keys() & {"rows.read", "content.get", "blobs.get", "cache.get"}
+    assert data_asked == {None} and not calls.keys() & {"content.get", "blobs.get", "cache.get"}
     await write(clients, edited)
     await write(clients, deleted, deleted=True)
     assert [(await clients.read(key, "east")).outcome for key in (edited, deleted)] == ["found", "absent"]
     calls.clear()
     assert all([await ask(world, "east-web-0", key) for key in others])
-    assert not calls["rows.heads"]  # The spare node has their entries by now.
+    assert not calls.keys() & {"rows.heads", "rows.read"}  # The spare node has their entries by now.
     node.down -= 1
 
 

@@ -4,7 +4,7 @@ import asyncio
 from functools import partial
 
 import pytest
-from steps import PAGE, away, write
+from steps import PAGE, away, beneath_the_loss, write
 
 from siteswitch.protocol.operations import Failover, Reconcile
 from siteswitch_lab.simulation.clients import PAGES
@@ -69,8 +69,8 @@ async def fail_over_to_an_abandoned_site_and_back(how, world, clients, faults, o
         await asyncio.sleep(2)
         assert (await operator.order(Failover("east", confirm_down=("west",)))).writer == "east"
         await asyncio.sleep(2)
-        found = (await clients.read(PAGE, "east")).found
-        assert found and found.version == first
+        assert (await clients.read(PAGE, "east")).outcome == "unavailable"
+        assert beneath_the_loss(world, "east", PAGE) == first
 
 
 @pytest.mark.parametrize("how", ["stopped", "cut off"])

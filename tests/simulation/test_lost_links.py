@@ -40,7 +40,7 @@ async def list_a_lost_file(ending, deleted_before, world, clients, faults, opera
         disaster.enter_context(faults.stopped("east"))
         await operator.order(Failover("west"))
         await write(clients, PAGE, "west", links=(FILE,))
-        assert await outcomes(clients) == ["unavailable", "absent"]
+        assert await outcomes(clients) == ["unavailable", "absent" if ending == "never committed" else "unavailable"]
         if ending == "given up":
             assert (await operator.order(Reconcile(give_up_on="east"))).outcome == "done"
             assert await outcomes(clients) == ["found", "absent"]

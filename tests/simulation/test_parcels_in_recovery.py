@@ -141,10 +141,9 @@ def test_parcels_that_queue_on_a_thin_link_are_asked_for_only_once():
     assert offences(fetch_over_a_thin_link, DEFAULTS) == []
 
 
-async def give_up_a_site_that_has_no_key(sharing, scene):
+async def give_up_a_site_that_has_no_key(scene):
     async with scene.failed_over():
         await scene.operator.order(Reconcile(give_up_on="east"))
-        sharing.append(True)
         await asyncio.sleep(5)
         assert scene.world.storage.sites["west"].rows[0].tables.sealing_keys
         put = await scene.put(site="west")
@@ -157,6 +156,9 @@ async def give_up_a_site_that_has_no_key(sharing, scene):
 
 
 def test_puts_go_bare_until_the_other_site_has_held_the_key(monkeypatch):
-    sharing, share = [], auditor.share_keys
-    monkeypatch.setattr(auditor, "share_keys", lambda *given: share(*given) if sharing else asyncio.sleep(0))
-    assert offences(partial(give_up_a_site_that_has_no_key, sharing), DEFAULTS) == []
+    async def only_after_the_give_up(site, share=auditor.share_keys):
+        if site.journal.state.sites["east"].given_up_at:
+            await share(site)
+
+    monkeypatch.setattr(auditor, "share_keys", only_after_the_give_up)
+    assert offences(give_up_a_site_that_has_no_key, DEFAULTS) == []

@@ -36,7 +36,8 @@ async def lose_a_put_and_its_resend(between, world, clients, faults, operator):
                     assert (await clients.write(other, "west", resend=True)).outcome == "acknowledged"
                 resent = await clients.write(put, "west", resend=True)
                 assert resent.outcome == {"delete": "refused", "put": "unknown", None: "acknowledged"}[between]
-                assert (await clients.read(PAGE, "west")).outcome == ("absent" if between else "found")
+                read = await clients.read(PAGE, "west")
+                assert read.outcome == {"delete": "absent", "put": "unavailable", None: "found"}[between]
 
 
 @pytest.mark.parametrize("between", ["delete", "put", None])

@@ -129,6 +129,7 @@ def no_rivals_for_a_delete(patch):
 
 def no_return_of_collected_revisions(patch):
     patch(collected, "_return_collected", nothing)
+    patch("siteswitch.guard.lost._lost", lambda *_: asyncio.sleep(0, {}))  # It withholds such a key too.
 
 
 def no_order_of_transactions(patch):

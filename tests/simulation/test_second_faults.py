@@ -7,6 +7,7 @@ from functools import partial
 
 import pytest
 from msgspec import structs
+from steps import beneath_the_loss
 
 from siteswitch.protocol.operations import Audit, Reconcile, Rejoin, Resolve
 from siteswitch_lab.simulation.layout import SITES, Layout
@@ -180,7 +181,8 @@ async def lose_a_rollback_that_passed_a_whole_file(stage):
         with stage.faults.stopped("west"):
             away.close()
             await stage.fail_over("east")
-            await expect_served(stage, second, ["east"])
+            assert (await stage.clients.read(FILE, "east")).outcome == "unavailable"
+            assert beneath_the_loss(stage.world, "east", FILE) == second.version
     assert (await stage.order(Rejoin("west"))).outcome == "done"
     await expect_served(stage, second)
     assert len(conflicts(stage)) == 1

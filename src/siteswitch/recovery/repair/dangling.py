@@ -96,7 +96,7 @@ async def _without_awaited_creations(here: Stores, links: dict[Key, tuple[Link, 
 
 
 async def put_back_beneath(means: Means, losses: Sequence[Finding]) -> None:
-    """These lost writes stay open. Their lines stand for the older revisions that their keys serve meanwhile."""
+    """These lost writes stay open. Their lines stand for the older revisions that a give-up would leave."""
     heads = await means.site.stores.heads(lost := newest_by_key(losses))
     lacking = await _lacking(means, [head for key, head in heads.items() if head.version < lost[key]], at_peer=False)
     for keys in runs_of_rows(lacking, lambda key: [heads[key]]):

@@ -84,7 +84,7 @@ class ReadRepair:
     async def _in_cell(self, _: Rows, keys: list[Key]) -> list[Key]:
         site, cell = self._site, self._site.stores.cell(keys[0])
         listed = newest_by_key(await site.stores.findings_of(keys, "open"))
-        # The line of a lost write also stands for the older revision that its key serves meanwhile.
+        # The line of a lost write also stands for the older revision that a give-up would leave.
         heads = [head for key, head in (await site.stores.heads(listed)).items() if head.version <= listed[key]]
         if not (heads := [head for head in heads if head.body]):
             return []

@@ -122,9 +122,11 @@ async def keep_rows(site: Site, writer: Writer, rows: Mapping[Revision, Version]
             for row, over in rows.items():
                 image = None if row.deleted else bytes(msgspec.json.decode(row.data, type=_Data).row).decode()
                 await connection.execute("SELECT siteswitch_tables.rewrite($1, $2, $3, $4)", *row.key, image, over)
-            if spare_later and await connection.fetchval(_DELETES_ABOVE, max(row.version for row in rows)):
-                await transactions.roll_back(connection)
-                raise ConditionFailed("It would also delete a row that has been written since.")
+            if spare_later:
+                await connection.execute("SET LOCAL search_path = siteswitch_tables, siteswitch")
+                if await connection.fetchval(_DELETES_ABOVE, max(row.version for row in rows)):
+                    await transactions.roll_back(connection)
+                    raise ConditionFailed("It would also delete a row that has been written since.")
             await transactions.commit(connection, lambda step: step(journal))
     except NotSent as error:
         raise ConditionFailed(str(error)) from error
