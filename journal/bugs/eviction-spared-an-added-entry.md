@@ -6,7 +6,8 @@
 
 **Cause.** The eviction at the commit took whatever `add` had made for a lock. `set` with a timeout of 0 was not repeated at all.
 
-**Fix.** Such an entry becomes void if its maker had read anything, and keeps its key. So it is not served, and a lock is still not taken twice. A timeout of 0 is a `delete`.
+**Fix.** Such an entry becomes void if its maker had missed the key and then read data, and keeps its key. So it is not served, and a lock is still not taken twice. A timeout of 0 is a `delete`.
+A first version voided it after any read. An independent check showed that this hid a lock's token from its next holder, who then never released it.
 
 **Cost.** `add` cannot fill that key again until its timeout or its next delete.
 

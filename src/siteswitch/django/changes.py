@@ -2,6 +2,7 @@
 
 import contextlib
 import secrets
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
@@ -11,7 +12,7 @@ from siteswitch.django.postgresql.holding import Effect, HoldingWrapper
 from siteswitch.django.scope import current, guard
 from siteswitch.django.uploads import unseen
 from siteswitch.guard import GuardError, Key, OutcomeUnknown, Overtaken, Payload, Refused, SyncGuard, Unavailable
-from siteswitch.protocol.file_notes import FileChange, FileNote
+from siteswitch.protocol.file_notes import STAGED_DATA, STAGED_PREFIX, FileChange, FileNote
 from siteswitch.protocol.journal import Fate
 from siteswitch.protocol.keys import MAX_NAME_BYTES
 from siteswitch.protocol.versions import Version
@@ -69,10 +70,13 @@ class Change(Effect):
             head = guard().run(lambda opened: opened.absence.head(key))
             old = {*lost.values(), *([head.body.digest] if head and head.body else [])} - {self.body.digest}
             # A report that lists it must say which file it is.
-            staged = f".siteswitch-{secrets.token_hex(16)}-{key[1]}".encode()[:MAX_NAME_BYTES].decode(errors="ignore")
+            staged = f"{STAGED_PREFIX}{secrets.token_hex(16)}-{key[1]}".encode()[:MAX_NAME_BYTES].decode(
+                errors="ignore"
+            )
             self._noted = FileChange(self._noted.over, staged, tuple(digest.hex() for digest in old), self.earlier)
+            connection.lock((key[0], staged))  # Until its note has committed, only this keeps an auditor off it.
             with unseen():
-                SyncGuard.put(guard(), key[0], staged, body=self.body)
+                SyncGuard.put(guard(), key[0], staged, data=STAGED_DATA, body=self.body)
         return self._noted
 
     def _is_overtaken(self) -> bool:
@@ -84,19 +88,25 @@ class Change(Effect):
         if not (noted := self._noted) or fate == Fate.UNKNOWN:  # If it has committed, an auditor finds its note.
             return
         if fate == Fate.COMMITTED:
-            current().note_commit()
-            current().writing(partial(self._carry_out, noted))
+            after_commit(lambda: guard().run(lambda one: one.absence.changes.carry_out(self.key, noted, self.body)))
         if noted.staged:
-            with contextlib.suppress(GuardError):  # Nothing reads it any more.
+            with contextlib.suppress(GuardError):  # Nothing reads it any more, and an auditor discards it otherwise.
                 guard().run(lambda opened: opened.absence.changes.discard((self.key[0], noted.staged)))
 
-    def _carry_out(self, noted: FileChange) -> None:
+
+def after_commit(change_file: Callable[[], None]) -> None:
+    """It is too late for a refusal."""
+
+    def finish() -> None:
         try:
-            guard().run(lambda opened: opened.absence.changes.carry_out(self.key, noted, self.body))
+            change_file()
         except Refused as error:
             raise OutcomeUnknown(
                 f"The transaction was committed, but a file's change is unfinished. {error}"
             ) from error
+
+    current().note_commit()
+    current().writing(finish)
 
 
 def _note(connection: HoldingWrapper, changes: list[Change]) -> None:

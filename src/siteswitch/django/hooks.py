@@ -10,6 +10,7 @@ from typing import Any
 
 from asgiref.current_thread_executor import CurrentThreadExecutor
 from asgiref.sync import async_to_sync, iscoroutinefunction
+from django.core.exceptions import EmptyResultSet, FullResultSet
 from django.core.handlers import exception
 from django.core.handlers.base import BaseHandler
 from django.db import connections, router
@@ -48,6 +49,14 @@ def _noting(handle: Callable[..., Any]) -> Callable[..., Any]:
     return note
 
 
+def _can_match(rows: Any, connection: HoldingWrapper) -> bool:
+    try:
+        rows.query.get_compiler(connection=connection).compile(rows.query.where)
+    except (EmptyResultSet, FullResultSet) as known:
+        return isinstance(known, FullResultSet)
+    return True
+
+
 def _always_writing(delete: Callable[..., Any]) -> Callable[..., Any]:
     """Django may look for the rows first, and send no DELETE if it finds none. The call would then pass for a read,
     and be answered before the transaction that did delete them is safe."""
@@ -56,9 +65,12 @@ def _always_writing(delete: Callable[..., Any]) -> Callable[..., Any]:
     def run(rows: Any) -> Any:
         counts = delete(rows)
         connection = connections[rows._db or router.db_for_write(rows.model, **rows._hints)]
-        if not counts[0] and isinstance(connection, HoldingWrapper):
+        if not counts[0] and isinstance(connection, HoldingWrapper) and _can_match(rows, connection):
+            table = connection.ops.quote_name(rows.model._meta.db_table)
             with connection.cursor() as cursor:
-                cursor.execute(f"DELETE FROM {connection.ops.quote_name(rows.model._meta.db_table)} WHERE 1 = 0")
+                cursor.execute("SELECT FROM pg_class WHERE oid = to_regclass(%s) AND relkind IN ('r', 'p')", [table])
+                if cursor.rowcount:  # A view may take no DELETE.
+                    cursor.execute(f"DELETE FROM {table} WHERE 1 = 0")
         return counts
 
     return run

@@ -14,7 +14,7 @@ from django.urls import reverse
 from django.utils.deconstruct import deconstructible
 
 from siteswitch.django import signatures, uploads
-from siteswitch.django.changes import Change, deciding_note, finish_earlier, version_of
+from siteswitch.django.changes import Change, after_commit, deciding_note, finish_earlier, version_of
 from siteswitch.django.postgresql.base import open_transaction
 from siteswitch.django.postgresql.holding import Effect, HoldingWrapper
 from siteswitch.django.scope import current, expect_first_run, guard
@@ -69,7 +69,7 @@ def _stays_taken(key: Key) -> bool:
 
 def _confirm_absence(key: Key) -> None:
     """Finding no file is no delete: its tombstone may be unconfirmed, or the other site may have a write that this one
-    has not seen. A new tombstone covers both. It replaces no file, so no rollback has to undo it."""
+    has not seen. A new tombstone covers both."""
     delete = partial(SyncGuard.delete, guard(), *key, condition=Condition(exists=False, below=NEWER_THAN_ANY))
     while True:
         with contextlib.suppress(Overtaken):
@@ -84,6 +84,18 @@ def _defer(effect: Effect) -> bool:
         if connection := open_transaction():
             connection.effects.append(effect)
     return connection is not None
+
+
+@dataclass
+class _Absence(Effect):
+    """A transaction has deleted a file that this site does not have. The other may, so its tombstone must wait."""
+
+    key: Key
+    writes = True
+
+    def settle(self, fate: Fate) -> None:
+        if fate == Fate.COMMITTED:
+            after_commit(partial(_confirm_absence, self.key))
 
 
 @dataclass
@@ -204,10 +216,7 @@ class Storage(storage.Storage):
         if open_transaction():
             version = current().writing(partial(version_of, key))
             exists = version or earlier or _stays_taken(key) or guard().run(lambda one: one.absence.lost_bodies(key))
-            if not exists:
-                _confirm_absence(key)
-                return
-            if _defer(Change(key, version, earlier)):
+            if _defer(Change(key, version, earlier) if exists else _Absence(key)):
                 return
         outcome.expect_not_undone(in_any_thread=True)
         current().expect_no_hidden_request()

@@ -3,12 +3,21 @@
 From that commit on, the note decides what the file is. The file's key is brought into line afterwards, by anyone.
 """
 
+import json
 from collections.abc import Sequence
 
 from msgspec import Struct
 
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.versions import Version
+
+STAGED_PREFIX, STAGED_DATA = ".siteswitch-", b"\0siteswitch staged"
+"""A user may give a file such a name, but not such data."""
+
+
+def lock_name(key: Key) -> str:
+    """Of the advisory lock that a transaction takes on a file."""
+    return json.dumps(["siteswitch", *key])
 
 
 class FileChange(Struct, frozen=True, omit_defaults=True):

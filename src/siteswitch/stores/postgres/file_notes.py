@@ -2,7 +2,7 @@
 
 import msgspec
 
-from siteswitch.protocol.file_notes import FileChange, FileNote
+from siteswitch.protocol.file_notes import STAGED_DATA, STAGED_PREFIX, FileChange, FileNote, lock_name
 from siteswitch.protocol.keys import Key
 from siteswitch.stores.postgres.columns import from_key, to_key
 from siteswitch.stores.postgres.database import Database
@@ -54,6 +54,19 @@ async def notes_of(database: Database, key: Key) -> list[FileNote]:
 async def keys_with_work(database: Database) -> list[Key]:
     rows = await database.fetch(f"SELECT DISTINCT key FROM siteswitch_tables.true_notes n WHERE {LEAVES_WORK}")
     return [to_key(row[0]) for row in rows]
+
+
+async def staged_files(database: Database, kind: str) -> list[Key]:
+    sql = """SELECT key FROM heads h WHERE key > $1 AND key < $1 || '\\xff'::bytea AND NOT deleted
+             AND (SELECT data = $2 FROM revisions r WHERE r.version = h.version AND r.key = h.key LIMIT 1)"""
+    return [to_key(row[0]) for row in await database.fetch(sql, from_key((kind, STAGED_PREFIX)), STAGED_DATA)]
+
+
+async def is_abandoned(database: Database, staged: Key) -> bool:
+    """Whether its transaction has ended with no note. The lock comes first, since a commit frees it last."""
+    noted = "SELECT true FROM siteswitch_tables.notes WHERE siteswitch_tables.staged_key(key, body) = $1"
+    ended = await database.value("SELECT pg_try_advisory_xact_lock(hashtextextended($1, 0))", lock_name(staged))
+    return bool(ended) and not await database.fetch(noted, from_key(staged))
 
 
 async def forget_finished(database: Database) -> None:
