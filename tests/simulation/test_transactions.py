@@ -244,6 +244,27 @@ def test_a_restored_standby_serves_no_row_that_it_copied_ahead_of_its_transactio
     run(script, revisions=1)
 
 
+def test_a_follower_that_wakes_late_copies_no_row_ahead_of_its_transaction(monkeypatch):
+    """It misses a row that both sites have replaced and collected meanwhile."""
+
+    async def script(world, clients, faults, operator):
+        west = world.storage.sites["west"].rows[0]
+        [old], _ = [(await transact(world, WEB, ["row-0"])).revisions for _ in range(2)]
+        await until(lambda: old.version not in west.tables.revisions)
+        later = await transact(world, WEB, ["row-0", "row-1"], tells=False)
+        site, missed = sites["west"], [Intent(old.key, old.version)]
+        await world.ask("west-auditor-0", settle_absent_rows(site, site.stores.cells[0], missed, with_peer=True), 5)
+        assert shows(world, "west", later) == [False, False]
+
+    async def noting_the_site(site, transactions):
+        sites[site.name] = site
+        return await apply_transactions(site, transactions)
+
+    sites = {}
+    monkeypatch.setattr(follower, "apply_transactions", noting_the_site)
+    run(script, revisions=1)
+
+
 @pytest.mark.parametrize("marks_fall", [True, False])
 def test_a_database_that_forgets_an_undecided_transaction_keeps_none_that_may_have_built_on_it(marks_fall):
     async def script(world, clients, faults, operator):
