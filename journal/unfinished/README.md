@@ -8,8 +8,6 @@
   operation (REFRESH of a transient materialized view). Also: `rewrite`, `is_same_value`, and constants folded in index expressions.
 - K162: the harness grants itself what it lacks, as a member of the owner.
 - K172, K173: carry the writer's settings in the revision, and refuse at the writer a value that does not read back.
-- K169: `pass_number` calls `nextval` in the client's session, from `vet_commit` and from `capture`'s BEFORE trigger. A bare `setval` is no cure, since it can undo another session's `nextval`.
-- K174: build the view `foreign_keys` from `conpfeqop`, with schema-qualified operators.
 - K130: the guard takes `first_try`. The S3 gateway has yet to pass it botocore's attempt number.
 
 ## What the fixes so far leave of their kinds

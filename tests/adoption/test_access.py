@@ -26,6 +26,7 @@ SCHEMA = f"""
     CREATE TABLE app_posts (id int PRIMARY KEY)"""
 OURS = "::regnamespace::text LIKE 'siteswitch%'"
 FOR_ANYONE = {"challenge", "hand_over", "began_in_time", "vet_commit", "note_changes", "head_version", "capture"}
+FOR_ANYONE |= {"prepare_round", "queue_first", "has_tried", "expect_no_row_locks", "note_drafted_tables"}
 FOR_OWNERS = {
     *("keep_drafts", "take_heads", "take_writers_rows", "latest_note", "other_changes", "used_tables", "written_since")
 }

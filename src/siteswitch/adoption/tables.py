@@ -19,7 +19,7 @@ from siteswitch.guard.transactions import check_name
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.cases import LOST
 from siteswitch.protocol.journal import Fate, Intent
-from siteswitch.protocol.layouts import ADDED_KEY, Table
+from siteswitch.protocol.layouts import ADDED_KEY, Table, left_behind
 from siteswitch.protocol.transactions import TABLE, table_of
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime.batcher import batches
@@ -46,6 +46,7 @@ async def observe(job: Job) -> None:
                 await patiently(partial(job.there.expect_copy, TABLE + table.name))
             await _take(job, job.site.name, table, enforce=False)
         job.tables[table.name] = {}
+    await patiently(partial(job.here.call, "watch_deferred_triggers", timeout_s=LOCK_S))
     job.bypasses = await job.here.bypasses()
 
 
@@ -113,6 +114,7 @@ async def adopt(job: Job, plan: Plan) -> None:
         await patiently(partial(tables.set_patterns, job.site.config.adopt.patterns))
         for name, table in chosen[site].items():
             await _take(job, site, table, enforce=True, source=site == writer and name in plan.from_writer)
+        await patiently(partial(tables.call, "watch_deferred_triggers", timeout_s=LOCK_S))
         await patiently(tables.drop_drafts)
         await patiently(tables.place_again)  # A migration may just have made room.
     await job.share_numbers()
@@ -146,6 +148,8 @@ async def adopt(job: Job, plan: Plan) -> None:
         await patiently(tables.place_again)
         if misfit := (await tables.standing()).misfit:
             job.problems.append(f"At {site}, {misfit}.")
+    layouts = [await patiently(tables.layout) for tables in job.sites.values()]
+    job.problems.extend(left_behind(layouts, job.site.config.adopt.patterns))
 
 
 async def _take(job: Job, site: str, table: Table, *, enforce: bool, source: bool = False) -> None:

@@ -95,11 +95,9 @@ class Prober:
     async def _unprotected(self, part: Part) -> list[str] | None:
         """While the database cannot say, which is a problem already, its last word stands."""
         if part.store == "rows" and (tables := getattr(self._stores.rows[part.indexes[0]], "tables", None)):
-            from siteswitch.stores.postgres.unprotected import unprotected
-
             with contextlib.suppress(ConfigError, *FAULTS):
                 async with asyncio.timeout(LONGEST_S):
-                    return await unprotected(tables, self._site.config.adopt.leave_out)
+                    return list(await tables.unprotected(self._site.config.adopt.leave_out))
         return self._bare[part.name].value
 
     def _state(self) -> State | None:

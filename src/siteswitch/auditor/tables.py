@@ -25,6 +25,7 @@ def duties(site: Site) -> Iterator[tuple[str, Callable[[], Awaitable[None]], flo
     if tables := site.stores.tables():
         yield "marking the standby's tables", partial(_mark_standby, site, tables), 0.2
         yield "watching the tables' definitions", partial(_watch, site, tables), 0.5
+        yield "watching for deferred triggers", partial(_watch_triggers, tables), 0.5
         yield "catching up with adoptions", partial(adoptions.catch_up, site, tables), 0.5
         yield "following the other site's sequences", partial(adoptions.take_numbers, site), 2
         yield "following the other site's buckets", partial(_follow_buckets, site), 3
@@ -58,6 +59,11 @@ async def _follow_buckets(site: Site) -> None:
             if await there.beacon(beacon_of(kind, FINISHED)) > newest:
                 for name in (beacon_of(kind, ending) for ending in BEACONS):
                     await here.set_beacon(await there.beacon(name), name)
+
+
+async def _watch_triggers(tables: Tables) -> None:
+    if await tables.is_upgraded():
+        await tables.call("watch_deferred_triggers", timeout_s=30)
 
 
 async def _finish_file_changes(site: Site, tables: Tables) -> None:

@@ -21,6 +21,8 @@ class Drafting(Guarded):
 
     async def commit(self, transaction: transactions.Driver) -> None:
         if await transaction.fetch("SELECT WHERE pg_catalog.current_setting('siteswitch.watched', true) = 'on'"):
-            await transaction.fetch("SET CONSTRAINTS ALL IMMEDIATE")  # A deferred trigger may change more rows.
+            await transaction.fetch("SELECT FROM siteswitch_tables.hand_over()")  # Deferred triggers may change rows.
             await transaction.fetch("SELECT FROM siteswitch_tables.keep_drafts()")
+        if await transaction.fetch("SELECT WHERE to_regproc('siteswitch_tables.note_drafted_tables') IS NOT NULL"):
+            await transaction.fetch("SELECT FROM siteswitch_tables.note_drafted_tables()")
         await super().commit(transaction)

@@ -24,9 +24,6 @@ R = TypeVar("R")
 
 _TEXT = 25
 """The number of PostgreSQL's type."""
-_TRIED = """SELECT true FROM pg_catalog.pg_locks
-            WHERE pid = pg_backend_pid() AND locktype = 'advisory' AND (classid, objid) = (21335, (-24)::oid)"""
-"""Finds the lock that `capture` takes, if a RESET ALL has cleared its setting."""
 _AWAIT_REPLICA = """SELECT set_config('synchronous_commit', 'on', true) AS a,
                            set_config('client_min_messages', 'warning', true) AS b,
                            pg_logical_emit_message(true, 'siteswitch', '')::text AS c"""
@@ -293,12 +290,15 @@ async def _changes(connection: Any, on_loop: OnLoop) -> _Changes:
                          pg_current_xact_id_if_assigned() IS NOT NULL AS c,
                          to_regproc('siteswitch_tables.hand_over') IS NOT NULL AS d,
                          current_setting('siteswitch.placings', true) <> '' AS e,
-                         convert_to(coalesce(current_setting('siteswitch.actor', true), ''), 'UTF8') AS f"""
-    [(watched, isolation, wrote, installed, tried, actor)] = await query(connection, settings)
+                         convert_to(coalesce(current_setting('siteswitch.actor', true), ''), 'UTF8') AS f,
+                         EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable AND creation_time >= now()) AS g"""
+    [(watched, isolation, wrote, installed, tried, actor, holds_cursor)] = await query(connection, settings)
+    was_reset = False
     if not tried and wrote and installed:
-        tried = await query(connection, _TRIED)
+        [(was_reset, has_drawn)] = await query(connection, "SELECT * FROM siteswitch_tables.has_tried()")
+        tried = was_reset or has_drawn
     proofs = None
-    if watched == "on" and installed:
+    if (watched == "on" or was_reset) and installed:
         [(challenge,)] = await query(connection, "SELECT siteswitch_tables.hand_over()")
         proofs = await on_loop(lambda journal: journal.proofs(challenge))
     rows = await _rows(connection, proofs)
@@ -311,6 +311,11 @@ async def _changes(connection: Any, on_loop: OnLoop) -> _Changes:
         raise Unavailable("This site's database is as an earlier release left it. Upgrade the site's auditors first.")
     if rows and isolation != "read committed":
         raise InvalidRequest("A transaction that changes an adopted table must be READ COMMITTED.")
+    if rows and holds_cursor:  # PostgreSQL would run its query inside the COMMIT, which all later commits wait for.
+        raise InvalidRequest(
+            "A transaction that changes an adopted table cannot leave a new WITH HOLD cursor open. "
+            "Declare the cursor in a transaction of its own."
+        )
     follows_a_change = rows and rows[0][0] and unverified != "{}"
     if follows_a_change and (await query(connection, "SELECT siteswitch_tables.note_changes()"))[0][0]:
         rows = await _rows(connection, proofs)

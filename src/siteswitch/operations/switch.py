@@ -81,7 +81,9 @@ async def _how_it_ended(run: Run, progress: Progress | None, checked: Checked) -
     if progress and progress.outcome == "done":
         operation.write_pause_seconds = progress.pause_s or 0
         await site.journal.survey()
-        return _moved(run, f"Writes have moved, and none was lost.{progress.reason and f' {progress.reason}.'}")
+        behind = ", ".join(operation.unprotected_tables)
+        told = f"but all that was written to {behind} has stayed behind" if behind else "and none was lost"
+        return _moved(run, f"Writes have moved, {told}.{progress.reason and f' {progress.reason}.'}")
     fenced = any(step.name == operations.FENCE for step in operation.steps)
     # A scribe that was told to end a switch before it began may have carried it out in an earlier life.
     lost = not (progress and progress.outcome and progress.step != operations.CHECK)

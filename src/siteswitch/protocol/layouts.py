@@ -74,6 +74,8 @@ class Layout(Struct):
     unwatched: set[str] = field(default_factory=set)
     changed: set[str] = field(default_factory=set)
     """The tables whose values or rules may have changed since `adopt` compared them."""
+    uncopied: list[str] = field(default_factory=list)
+    """What holds data and is no table: materialized views, sequences that no column owns, and `pg_largeobject`."""
 
     @property
     def protected(self) -> set[str]:
@@ -87,8 +89,10 @@ class Layout(Struct):
 
         One that was let go counts for as long as it is named, since a migration may be about to put it back.
         """
-        earlier = {name for name in self.matching(self.patterns) if not is_left_out(name, patterns)}
-        return (self.matching(patterns) | earlier) - self.protected
+        return {name for name in self.tables if self.is_meant(name, patterns)} - self.protected
+
+    def is_meant(self, name: str, patterns: Collection[str]) -> bool:
+        return is_wanted(name, patterns) or (is_wanted(name, self.patterns) and not is_left_out(name, patterns))
 
     def moved(self) -> list[str]:
         """The adopted tables that were dropped, renamed or made anew."""
@@ -117,6 +121,16 @@ def differences(name: str, layouts: Mapping[str, Layout]) -> Iterator[str]:
         f"only {site} has {', '.join(sorted(shape - shared))}" for site, shape in shapes.items() if shape - shared
     ]:
         yield f"{name} differs between the sites: {'; '.join(only)}. Run the same migrations at both."
+
+
+def left_behind(layouts: Collection[Layout], patterns: Collection[str]) -> Iterator[str]:
+    """What the patterns ask for, and the harness cannot copy."""
+    if names := {name for layout in layouts for name in layout.uncopied if layout.is_meant(name, patterns)}:
+        yield (
+            f"Nothing copies {', '.join(sorted(names))}: materialized views, large objects and sequences that no "
+            "column owns stay behind. Give a sequence to its column by ALTER SEQUENCE ... OWNED BY. Put whatever each "
+            "site keeps for itself in `adopt.leave_out`. Then run `adopt`."
+        )
 
 
 def divergences(layouts: Mapping[str, Layout], patterns: Sequence[str], leaving: str = "") -> list[str]:
@@ -148,4 +162,5 @@ def divergences(layouts: Mapping[str, Layout], patterns: Sequence[str], leaving:
             found += obstacles(layout.tables[name], protected, released)
     if bare := set().union(*(layout.forgotten(patterns) for layout in layouts.values())) - protected:
         found.append(f"Nothing protects {', '.join(sorted(bare))} yet. Run `adopt`, or correct `adopt.tables` first.")
+    found += left_behind(layouts.values(), patterns)
     return list(dict.fromkeys(found))

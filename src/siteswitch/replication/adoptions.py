@@ -24,10 +24,12 @@ async def expect_generation(stores: Stores, state: State) -> None:
         await tables.expect_generation(state.adoptions.generation)
 
 
-async def distrust_rekeyed(stores: Stores, state: State) -> None:
-    """Call it before a failover promotes the standby."""
-    if (tables := stores.tables()) and await tables.is_upgraded():
-        await tables.call("distrust_rekeyed", [kind for kind, rekeyed in state.adoptions.changed.items() if rekeyed])
+async def distrust_migrated(site: Site, state: State) -> None:
+    """Call it before a failover promotes the standby, which must serve nothing that no writer has committed."""
+    if (tables := site.stores.tables()) and await tables.is_upgraded():
+        changed = state.adoptions.changed
+        await tables.call("distrust_rekeyed", [kind for kind, rekeyed in changed.items() if rekeyed])
+        await tables.distrust_drafts(list(changed), site.config.adopt.patterns)
         await tables.drop_drafts()
 
 
@@ -51,6 +53,12 @@ async def take_numbers(site: Site) -> None:
     """A database that has gone backwards gets no row back that has since been deleted, and so not its number."""
     if (own := site.stores.tables()) and (theirs := _peer_tables(site)) and await own.installed():
         await own.take_numbers(theirs)
+
+
+async def take_final_numbers(site: Site) -> None:
+    """For a switch, once the old writer is fenced. A sequence can move with no change to its table, as by `setval`."""
+    if (own := site.stores.tables()) and (theirs := _peer_tables(site)) and await own.is_upgraded():
+        await own.call("take_numbers", await theirs.call("all_numbers"))
 
 
 async def unreleased(sites: Sequence[Stores], intents: Sequence[Intent]) -> Sequence[Intent]:

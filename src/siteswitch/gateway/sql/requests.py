@@ -143,7 +143,19 @@ class Requests:
             return self._ready()  # The commit had a Sync of its own, and its success must not depend on another.
         if backend.in_block or not self._executed or await self._guard(_OWN_COMMIT, implicit=True) is None:
             await self._end_unguarded([SYNC])
-        return self._ready()
+        return await self._answer()
+
+    async def _answer(self) -> None:
+        """As a replica does, a site that takes no writes refuses a query that has locked rows."""
+        backend = self._backend
+        has_read = backend.in_block and not backend.aborted and backend.tag.startswith((b"SELECT", b"FETCH"))
+        if has_read and not (self._host.drafts or self._host.writable()):
+            try:
+                await self._transaction.expect_no_row_locks()
+            except ServerError as error:
+                backend.retract()
+                self._refuse(error.reply)
+        self._ready()
 
     async def _run_to_ready(self, request: bytes) -> None:
         """A simple query or a function call."""
@@ -165,7 +177,7 @@ class Requests:
         self._portals.pop(b"", None)
         if len(parts) > 1 or verb in COMMITS or (verb is Verb.SIMPLE and not backend.in_block):
             await self._run_parts(sql, parts)
-            return self._ready()
+            return await self._answer()
         await self._check(verb)
         if backend.in_block or verb not in ORDINARY:
             return await self._pass_whole(verb, request)
@@ -180,7 +192,7 @@ class Requests:
         self._send(verb, Client.AS_THEY_ARE, request)
         await self._channel.pass_rest()
         await self._channel.replies()
-        self._ready()
+        await self._answer()
 
     async def _run_parts(self, sql: bytes, parts: list[Part]) -> None:
         """A hidden block stands for the implicit one in which the server runs a string of statements."""

@@ -52,6 +52,12 @@ class Transaction(Driver):
             raise ServerError(probed[-1])
         return self.has_probe and backend.tag == b"SELECT 1"
 
+    async def expect_no_row_locks(self) -> None:
+        """Inside a block. A row's lock gives the transaction a number, so one that has only read pays for one look."""
+        installed = "SELECT WHERE pg_catalog.to_regproc('siteswitch_tables.expect_no_row_locks') IS NOT NULL"
+        if await self.fetch(f"{installed} AND pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL"):
+            await self.fetch("SELECT FROM siteswitch_tables.expect_no_row_locks()")
+
     async def verb_in(self, portal: bytes) -> Verb:
         """The server's word for it. SQL can drop a statement or a portal, and give its name to another."""
         sql = b"""SELECT pg_catalog.textsend(statement) FROM pg_catalog.pg_cursors

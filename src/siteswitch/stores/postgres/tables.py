@@ -4,6 +4,7 @@ import asyncio
 import json
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from contextlib import asynccontextmanager
+from fnmatch import fnmatchcase
 from functools import partial
 from typing import Any
 
@@ -34,6 +35,7 @@ _SCRIPTS = (
     "sequences",
     "watching",
     "capture",
+    "deferred",
     "placing",
     "drafts",
     "carrying",
@@ -78,6 +80,7 @@ _STANDING = f"SELECT *, {SERVER_SQL}, {_LIFE}, {_STRAY.format(known=_KNOWN)} FRO
 _QUICK_STANDING = f"SELECT *, {SERVER_SQL}, {_LIFE}, ARRAY[]::text[] AS stray FROM floors, {_SCHEMA}.standing($1, $2)"
 _KEEPALIVES = "set_config('tcp_keepalives_idle', '5', false), set_config('tcp_keepalives_interval', '2', false)"
 """So that a machine which loses its power does not keep a session's lock."""
+_EACH_SITES_OWN = ("django_migrations",)
 _TURN_S = 60.0
 _RETRIED_AT_ONCE = 500
 _PAGE, _MENDED_AT_ONCE = 5_000, 200
@@ -232,6 +235,15 @@ class Tables:
     async def place_again(self) -> None:
         await self._until_done("place_again")
 
+    async def distrust_drafts(self, changed: list[str], patterns: Sequence[str]) -> None:
+        """`changed` has the kinds that the old writer had changed. A schema that is yet to be upgraded noted none."""
+        if await self.database.value(f"SELECT pg_relation_size(to_regclass('{_SCHEMA}.drafted'))"):
+            layout = await self.layout()
+            unadopted = [layout.tables[name].oid for name in layout.forgotten(patterns)]
+            await self.database.toil(
+                f"SELECT {_SCHEMA}.distrust_drafts($1, $2)", changed, unadopted, timeout_s=6 * TIMEOUT_S
+            )
+
     async def drop_drafts(self) -> None:
         """A schema that is yet to be upgraded has none, and lacks the function."""
         if await self.database.value(f"SELECT EXISTS (SELECT FROM {_SCHEMA}.unplaced WHERE state = 'draft')"):
@@ -338,6 +350,13 @@ class Tables:
         rows = await self.database.fetch(_script("survey"), timeout_s=6 * TIMEOUT_S)
         return {row["name"]: msgspec.convert(dict(row), Table) for row in rows}
 
+    async def unprotected(self, left_out: Sequence[str] = (), *, tables_too: bool = True) -> list[str]:
+        """All that holds data which a move leaves behind, unless it is `left_out` on purpose."""
+        found, patterns = await self.database.fetch(_script("holders")), (*left_out, *_EACH_SITES_OWN)
+        protected = {one.oid for one in (await self.adopted()).values() if one.enforced} if found else set()
+        bare = (name for oid, name, is_table in found if oid not in protected and (tables_too or not is_table))
+        return sorted(name for name in bare if not any(fnmatchcase(name, pattern) for pattern in patterns))
+
     async def adopted(self) -> dict[str, Adopted]:
         # The last column is missing until the schema has been upgraded.
         sql = f"""SELECT kind, relation::oid, enforced, whole, to_jsonb(a) @> '{{"copied": true}}'
@@ -357,6 +376,7 @@ class Tables:
             [(layout.patterns, released, unwatched)] = await self.database.fetch(sql)
             layout.released, layout.unwatched = set(map(table_of, released)), set(map(table_of, unwatched))
             layout.changed = set(map(table_of, await self.changed()))
+            layout.uncopied = await self.unprotected(tables_too=False)
         return layout
 
     async def changed(self) -> dict[str, bool]:
@@ -463,7 +483,9 @@ class Tables:
         await self.database.fetch(f"{change} WHERE kind = $1", kind)
 
     async def mark_whole(self, kind: str) -> None:
-        sql = f"""WITH spent AS (DELETE FROM {_SCHEMA}.befores WHERE kind = $1)
+        sql = f"""WITH spent AS (DELETE FROM {_SCHEMA}.befores WHERE kind = $1),
+                       settled AS (DELETE FROM {_SCHEMA}.drafted d USING {_SCHEMA}.adopted a
+                                   WHERE kind = $1 AND d.relation = a.relation)
                   UPDATE {_SCHEMA}.adopted SET whole = true, copied = true WHERE kind = $1"""
         await self.database.fetch(sql, kind, timeout_s=6 * TIMEOUT_S)
 

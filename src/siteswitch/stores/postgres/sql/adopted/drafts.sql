@@ -8,13 +8,91 @@ BEGIN
     IF (SELECT writable FROM fence) THEN
         RAISE 'This site has become the writer. Run the migration again.';
     END IF;
+    UPDATE drafted SET filled = true WHERE initials <> '{}' AND relation IN (
+        SELECT relation_of(kind) FROM pending WHERE xid = pg_current_xact_id() AND what = 'changed' GROUP BY kind);
     WITH done AS (DELETE FROM pending WHERE xid = pg_current_xact_id() AND what = 'changed' RETURNING kind, name)
     INSERT INTO unplaced
     SELECT DISTINCT kind, name, 'a migration has changed it here. Run that at the writer too, and then `adopt`', 'draft' FROM done
     ON CONFLICT (kind, name) DO UPDATE SET problem = excluded.problem, state = excluded.state WHERE unplaced.state = 'partial';
 END $$;
 
--- Puts them back as their heads say, and returns how many there were.
+-- The tables that the transaction has made or changed, and that are not adopted. Any of their rows may be a draft.
+CREATE FUNCTION note_drafted_tables() RETURNS void LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
+BEGIN
+    INSERT INTO drafted SELECT DISTINCT c.oid FROM pg_locks l JOIN pg_class c ON c.oid = l.relation
+    WHERE pid = pg_backend_pid() AND mode IN ('RowExclusiveLock', 'AccessExclusiveLock') AND relkind = 'r'
+      AND relnamespace::regnamespace::text !~ '^(pg_|siteswitch($|_))'
+      AND NOT EXISTS (SELECT FROM adopted a WHERE a.relation = c.oid AND enforced)
+    ON CONFLICT DO NOTHING;
+    IF FOUND AND EXISTS (SELECT FROM adopted WHERE relation IS NOT NULL) THEN
+        PERFORM expect_owner();
+    END IF;
+END $$;
+
+-- For the event trigger. A head knows columns only by name, and has no value that a new column's default gave each row.
+CREATE FUNCTION note_drafted_columns(of regclass) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    c record;
+    image jsonb;
+BEGIN
+    FOR c IN
+        SELECT number, was.name AS old_name, now.name AS new_name, atthasmissing AS uniform, attidentity <> ''
+               OR atthasdef AND regexp_replace(pg_get_expr(adbin, adrelid), '''[^'']*''', '', 'g') ~ '\w\(|CURRENT_|LOCALTIME'
+               AS computed
+        FROM (SELECT * FROM columns_before() WHERE relation = of) was
+        FULL JOIN (SELECT * FROM watched_columns() WHERE relation = of) now USING (number)
+        JOIN pg_attribute ON (attrelid, attnum) = (of, number) LEFT JOIN pg_attrdef ON (adrelid, adnum) = (of, number)
+        WHERE was.name IS DISTINCT FROM now.name AND attgenerated = '' ORDER BY number
+    LOOP
+        INSERT INTO drafted VALUES (of) ON CONFLICT DO NOTHING;
+        IF c.old_name IS NOT NULL THEN
+            UPDATE drafted SET dropped = dropped || c.old_name, ambiguous = ambiguous OR c.new_name IS NOT NULL WHERE relation = of;
+        ELSE
+            UPDATE drafted SET ambiguous = true WHERE relation = of AND (c.computed OR c.new_name = ANY (dropped));
+            EXECUTE format('SELECT %s FROM %s t LIMIT 1', image_sql(of), of) INTO image;
+            UPDATE drafted SET initials = initials || jsonb_build_object(c.number, image->c.new_name)
+            WHERE relation = of AND image IS NOT NULL AND (c.uniform OR NOT c.computed);
+        END IF;
+    END LOOP;
+END $$;
+
+-- A row whose head lacks a new column has not been changed since the writer added it, if it has. So this is its value,
+-- once the migration's later steps no longer need their drafts.
+CREATE FUNCTION initial_values(of regclass) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (SELECT coalesce(jsonb_object_agg(name, initials->number::text), '{}')
+            FROM drafted JOIN columns USING (relation) WHERE relation = of AND initials ? number::text AND NOT filled);
+END $$;
+
+-- Before a failover promotes this site. It is given the kinds that the old writer had changed, and the tables that are
+-- meant to be adopted and are not. A table whose true rows cannot be known here is no copy of the writer's. In the others,
+-- each row that is not as its head says is a draft, so one that has lost a column is known to lack it.
+CREATE FUNCTION distrust_drafts(at_the_writer text[], unadopted oid[]) RETURNS void LANGUAGE plpgsql
+WITH SETTINGS SET enable_seqscan = on AS $$
+DECLARE
+    d record;
+    has_rows boolean;
+BEGIN
+    PERFORM pg_advisory_xact_lock(21335, -20);
+    FOR d IN SELECT t.*, kind FROM drafted t JOIN pg_class c ON c.oid = relation LEFT JOIN adopted USING (relation) LOOP
+        IF d.relation::oid = ANY (unadopted) THEN
+            EXECUTE format('SELECT EXISTS (TABLE %s)', d.relation) INTO has_rows;
+            INSERT INTO adopted SELECT kind_by_name(d.relation), NULL, false, false, 0
+            WHERE has_rows OR at_the_writer <> '{}' ON CONFLICT DO NOTHING;
+        ELSIF d.ambiguous AND d.kind = ANY (at_the_writer) THEN
+            UPDATE adopted SET whole = false WHERE kind = d.kind;
+        ELSIF (SELECT enforced AND whole AND copied FROM adopted WHERE kind = d.kind) THEN
+            UPDATE drafted SET filled = false, ambiguous = false WHERE relation = d.relation;
+            EXECUTE format($sql$
+                INSERT INTO unplaced SELECT $1, name, 'a migration has changed it here', 'draft'
+                FROM (SELECT %s AS name, %s AS image FROM %s t OFFSET 0) r WHERE image <> $2 || head_image($1, name)
+                ON CONFLICT DO NOTHING$sql$, (key_sql(d.relation)).naming, image_sql(d.relation), d.relation)
+            USING d.kind, initial_values(d.relation);
+        END IF;
+    END LOOP;
+END $$;
+
+-- Puts the drafts back as their heads say, and returns how many there were.
 CREATE FUNCTION drop_drafts(most integer) RETURNS integer LANGUAGE plpgsql WITH SETTINGS AS $$
 DECLARE
     due unplaced[];

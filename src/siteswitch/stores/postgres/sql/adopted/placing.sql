@@ -237,13 +237,14 @@ BEGIN
 END $$;
 
 -- An application's transaction that holds a row cannot commit unless this site writes and is whole, so otherwise it is
--- ended. A schema change is waited for. If it wants a table that this transaction has, this one finds the deadlock first,
--- and so is the one to be rolled back.
+-- ended. A schema change is waited for, and so is a migration at work. If it wants what this transaction has, this one
+-- finds the deadlock first, and so is the one to be rolled back.
 CREATE FUNCTION place(of_kind text, names text[]) RETURNS void LANGUAGE plpgsql
 SET lock_timeout = '500ms' SET deadlock_timeout = '50ms' SET session_replication_role = replica SET siteswitch.fitting = on AS $$
 DECLARE
     of regclass := relation_of(of_kind);
     images jsonb[];
+    initials jsonb := initial_values(of);
     afresh text[];
     enabling text;
     states_before text[];
@@ -258,7 +259,7 @@ BEGIN
             enabling := silence(of);
             WITH tried AS (DELETE FROM unplaced u USING unnest(names) n WHERE (u.kind, u.name) = (of_kind, n) RETURNING u.*)
             SELECT array_agg(state ORDER BY name) INTO states_before FROM tried;
-            images := ARRAY(SELECT (SELECT head_image(of_kind, name)) FROM unnest(names) name);
+            images := ARRAY(SELECT initials || (SELECT head_image(of_kind, name)) FROM unnest(names) name);
             IF (SELECT whole AND NOT copied FROM adopted WHERE kind = of_kind) THEN
                 images := ARRAY(
                     SELECT CASE WHEN EXISTS (SELECT FROM heads WHERE key = key_of(of_kind, r.name) OFFSET 0) THEN r.image
@@ -292,6 +293,8 @@ BEGIN
             WHERE l.relation = relation_of(of_kind) AND l.database = a.datid AND a.datname = current_database()
               AND a.backend_type = 'client backend' AND a.application_name <> 'siteswitch' AND l.granted
               AND a.xact_start < clock_timestamp() - interval '500ms'
+              AND NOT (a.application_name = 'siteswitch migration'
+                       AND (a.state = 'active' OR a.state_change > clock_timestamp() - interval '5s'))
             GROUP BY a.pid HAVING bool_or(l.mode IN ('RowShareLock', 'RowExclusiveLock'))
                               AND NOT bool_or(l.mode IN ('AccessExclusiveLock', 'ShareRowExclusiveLock', 'ShareLock'));
         END;
@@ -417,6 +420,11 @@ BEGIN
     problem := (SELECT format('row %s of %s does not fit: %s', name, substr(kind, 7), u.problem)
                 FROM unplaced u ORDER BY state, tried LIMIT 1);
     gaps := EXISTS (SELECT FROM siteswitch_tables.gaps);
+    IF NOT gaps AND EXISTS (SELECT FROM drafted JOIN adopted USING (relation) WHERE filled) THEN
+        problem := (SELECT format('a migration has changed rows of %s here. Run that at the writer too, and then `adopt`',
+                                  min(substr(kind, 7))) FROM drafted JOIN adopted USING (relation) WHERE filled);
+        gaps := true;
+    END IF;
     IF EXISTS (SELECT FROM forgotten_changes()) THEN
         problem := (SELECT format('its database was restored to before a change to %s was recorded. If it lacks that change, run it there again before `adopt`',
                                   string_agg(DISTINCT substr(kind, 7), ', ')) FROM forgotten_changes());

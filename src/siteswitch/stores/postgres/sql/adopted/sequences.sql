@@ -5,7 +5,9 @@
 CREATE VIEW sequences AS
 SELECT d.refobjid::regclass AS relation, c.name, s.seqrelid::regclass AS sequence, s.seqincrement AS increment,
        EXISTS (SELECT FROM pg_constraint WHERE conrelid = d.refobjid AND contype = 'p' AND conkey = ARRAY[c.number] OFFSET 0)
-           AS is_key,
+           AND NOT EXISTS (SELECT FROM pg_attrdef WHERE (adrelid, adnum) = (d.refobjid, c.number)
+                           AND pg_get_expr(adbin, 0) <> format('nextval(%L::regclass)', s.seqrelid::regclass) OFFSET 0)
+           AS is_key,  -- Its bare numbers name the rows.
        s.seqmax AS most, s.seqcache AS cached
 FROM pg_depend d JOIN pg_sequence s ON s.seqrelid = d.objid
 JOIN columns c ON (c.relation, c.number) = (d.refobjid, d.refobjsubid)
@@ -20,6 +22,12 @@ BEGIN
     RETURN result;
 END $$;
 
+-- The highest number that it has handed out, or been set past.
+CREATE FUNCTION last_number(sequence regclass) RETURNS bigint LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN coalesce(pg_sequence_last_value(sequence), greatest(next_number(sequence) - 1, -9223372036854775808));
+END $$;
+
 CREATE FUNCTION highest_drawn(of regclass) RETURNS bigint LANGUAGE plpgsql AS $$
 BEGIN
     RETURN (SELECT max(number) FROM drawn WHERE sequence = of);
@@ -27,70 +35,84 @@ END $$;
 
 CREATE FUNCTION note_drawn(of regclass, reached bigint) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-    INSERT INTO drawn SELECT of, reached WHERE reached > coalesce(highest_drawn(of), 0);
+    INSERT INTO drawn SELECT of, reached WHERE coalesce(reached > highest_drawn(of), reached IS NOT NULL);
 END $$;
 
--- Only for the writer. The standby's sequences also pass numbers that the application chose, and which nobody drew.
+-- Only for the writer. The standby's sequences are ahead by numbers that nobody drew.
 CREATE FUNCTION note_positions(of regclass) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM note_drawn(sequence, (next_number(sequence) - increment)::bigint) FROM sequences WHERE relation = of;
+    PERFORM note_drawn(sequence, last_number(sequence)) FROM sequences WHERE relation = of;
 END $$;
 
 -- For each of the table's columns, how far its sequence has ever counted. Null if it has none.
 CREATE FUNCTION numbers_of(of regclass) RETURNS jsonb LANGUAGE plpgsql AS $$
 BEGIN
-    RETURN (SELECT jsonb_object_agg(name, greatest(highest_drawn(sequence), next_number(sequence) - increment))
+    RETURN (SELECT jsonb_object_agg(name, greatest(highest_drawn(sequence), last_number(sequence)))
             FROM sequences WHERE relation = of);
 END $$;
 
--- Makes the next number one of this parity, above `seen`. Over a short way it counts, as `setval` could undo another's
--- `nextval`. A change of parity cannot, since the numbers that are drawn meanwhile are of the other parity.
+-- The first number of this parity that is above `seen`, and that the sequence has not handed out.
+CREATE FUNCTION number_after(sequence regclass, seen bigint, parity integer) RETURNS numeric LANGUAGE sql AS $$
+    SELECT n + abs(n - parity) % 2 FROM greatest(next_number(sequence), seen::numeric + 1) n
+$$;
+
+-- Makes that the next number, and leaves the session's `currval` and `lastval` as they are.
+-- `setval` could undo another's `nextval`. So a sequence that is `sound` is set only if nobody else is using it.
+CREATE FUNCTION set_number(sequence regclass, seen bigint, parity integer, sound boolean) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM set_config('lock_timeout', CASE WHEN sound THEN '1ms' ELSE '0' END, true);
+    IF sound THEN  -- LOCK takes no sequence.
+        EXECUTE (SELECT format('ALTER SEQUENCE %s OWNER TO %s', sequence, relowner::regrole) FROM pg_class WHERE oid = sequence);
+    END IF;
+    PERFORM pg_advisory_xact_lock(21335, -22);
+    PERFORM setval(sequence, target::bigint, false) FROM number_after(sequence, seen, parity) target, pg_sequence
+    WHERE seqrelid = sequence AND target <= seqmax AND target > next_number(sequence);
+    RAISE SQLSTATE 'SW003';  -- The rollback frees the locks, and undoes no `setval`.
+EXCEPTION WHEN SQLSTATE 'SW003' OR lock_not_available THEN
+END $$;
+
+-- The same, only for the harness's own sessions. Over a short way it counts, which is safe whoever else draws.
+-- A change of parity cannot, since the numbers that are drawn meanwhile are of the other parity.
 CREATE FUNCTION pass_number(sequence regclass, seen bigint, parity integer) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     s pg_sequence := (SELECT q FROM pg_sequence q WHERE seqrelid = sequence);
-    upcoming numeric := next_number(sequence);
-    target numeric := greatest(upcoming, seen::numeric + 1);
+    target numeric := number_after(sequence, seen, parity);
+    gap numeric := target - next_number(sequence);
 BEGIN
-    target := target + abs(target - parity) % 2;
-    IF target = upcoming OR target > s.seqmax THEN
+    IF gap <= 0 OR target > s.seqmax THEN
         RETURN;
-    ELSIF s.seqcache = 1 AND target - upcoming <= 10000 AND (target - upcoming) % s.seqincrement = 0 THEN
-        PERFORM nextval(sequence) FROM generate_series(1, (target - upcoming) / s.seqincrement);
+    ELSIF s.seqcache = 1 AND gap <= 10000 AND gap % s.seqincrement = 0 THEN
+        PERFORM nextval(sequence) FROM generate_series(1, gap / s.seqincrement);
     ELSE
-        PERFORM pg_advisory_xact_lock(21335, -22);
-        -- Another may have mended it meanwhile.
-        IF next_number(sequence) < target OR abs(next_number(sequence) % 2) <> parity THEN
-            PERFORM setval(sequence, target::bigint, false);
-        END IF;
+        PERFORM set_number(sequence, seen, parity, sound => false);
     END IF;
 END $$;
 
--- A column may hold its number in any form, or none, so the rows say how far their sequences had counted. That goes for
--- one that has since been deleted too. Bare numbers count as well, since an application may have chosen them itself.
+-- A column may hold its number in any form, or one that the application chose. So the rows' values say nothing, and their
+-- revisions say how far the sequences had counted. That goes for a row that has since been deleted too.
 CREATE FUNCTION pass_numbers(of_kind text, names text[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     own sequences[] := ARRAY(SELECT q FROM sequences q WHERE relation = (SELECT relation_of(of_kind)));
 BEGIN
-    PERFORM note_drawn(s.sequence, max(number::bigint) FILTER (WHERE was_drawn)),
-            pass_number(s.sequence, max(number::bigint), (SELECT parity FROM adopted WHERE kind = of_kind))
-    FROM unnest(names) r (name)
-    LEFT JOIN LATERAL (SELECT convert_from(data, 'UTF8')::jsonb FROM revisions WHERE key = key_of(of_kind, r.name)
-                       AND NOT deleted ORDER BY version + 0 DESC LIMIT 1) newest (data) ON true,
-         unnest(own) s,
-         unnest(ARRAY[CASE WHEN s.is_key THEN r.name ELSE data->'row'->>s.name END, data->'numbers'->>s.name],
-                '{false,true}'::boolean[]) n (number, was_drawn)
-    WHERE own <> '{}' AND number ~ '^[0-9]{1,18}$' GROUP BY s.sequence;
+    PERFORM note_drawn(s.sequence, max(number)),
+            pass_number(s.sequence, max(number), (SELECT parity FROM adopted WHERE kind = of_kind))
+    FROM unnest(names) r (name),
+         LATERAL (SELECT convert_from(data, 'UTF8')::jsonb FROM revisions WHERE key = key_of(of_kind, r.name)
+                  AND NOT deleted ORDER BY version + 0 DESC LIMIT 1) newest (data),
+         unnest(own) s, CAST(data->'numbers'->>s.name AS bigint) number
+    WHERE own <> '{}' AND number IS NOT NULL GROUP BY s.sequence;
 END $$;
 
--- Puts right each of the table's sequences that has the wrong parity or has been set back. Both are rare, and a glance
--- tells. Only then are the rows read, and with them the tombstones, whose numbers are taken too.
+-- Puts right each of the table's sequences that has the wrong parity or has been set back. One that is about to reach keys
+-- which are taken, by rows or tombstones, passes them. It runs in the application's sessions, so it draws no number.
 -- Changing an increment locks the sequence, which could deadlock an application's commit, so `lockable` says where it may.
 CREATE FUNCTION mend_sequences(a adopted, lockable regclass[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     s record;
     highest bigint;
     upcoming numeric;
-    seen bigint;
+    taken bigint;
+    passed bigint;
 BEGIN
     FOR s IN SELECT * FROM sequences WHERE relation = a.relation LOOP
         IF (s.increment, s.cached) <> (2, 1) THEN
@@ -100,19 +122,20 @@ BEGIN
         END IF;
         highest := highest_drawn(s.sequence);
         upcoming := next_number(s.sequence);
-        IF abs(upcoming % 2) <> a.parity OR upcoming <= highest AND highest < s.most - 1 OR s.is_key AND EXISTS (
-            SELECT FROM generate_series(upcoming, upcoming + 15) n,
-                 LATERAL (SELECT FROM heads WHERE key = key_of(a.kind, n::text) OFFSET 0) taken)
-        THEN
-            IF s.is_key THEN
-                SELECT max(name::bigint) INTO seen FROM heads, name_in(key) name
-                WHERE key > key_of(a.kind, '') AND key < convert_to(a.kind, 'UTF8') || '\x01'::bytea
-                  AND name ~ '^[0-9]{1,18}$';
-            ELSE
-                EXECUTE format('SELECT max(t.%I::text::bigint) FROM %s t WHERE t.%1$I::text ~ $1', s.name, a.relation)
-                INTO seen USING '^[0-9]{1,18}$';
-            END IF;
-            PERFORM pass_number(s.sequence, greatest(seen, highest), a.parity);
+        IF abs(upcoming % 2) <> a.parity OR upcoming <= highest AND highest < s.most - 1 THEN
+            PERFORM set_number(s.sequence, highest, a.parity, sound => false);
+            upcoming := next_number(s.sequence);
+        END IF;
+        passed := NULL;
+        WHILE s.is_key LOOP
+            SELECT n INTO taken FROM generate_series(upcoming + 15, upcoming, -1) n,
+                 LATERAL (SELECT FROM heads WHERE key = key_of(a.kind, n::text) OFFSET 0) head LIMIT 1;
+            EXIT WHEN NOT FOUND;
+            passed := taken;
+            upcoming := taken::numeric + 1;
+        END LOOP;
+        IF passed IS NOT NULL THEN
+            PERFORM set_number(s.sequence, passed, a.parity, sound => true);
         END IF;
     END LOOP;
 END $$;

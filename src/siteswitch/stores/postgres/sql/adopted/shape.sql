@@ -45,7 +45,8 @@ ARRAY(
         SELECT format('%s (mode %s, code %s)', substr(pg_get_triggerdef(oid, true), 8), tgenabled,
                       (SELECT left(md5(prosrc), 8) FROM pg_proc WHERE oid = tgfoid))
         FROM pg_trigger WHERE tgrelid = t.oid AND NOT tgisinternal AND tgname <> ALL (
-            '{siteswitch_numbers,siteswitch_insert,siteswitch_update,siteswitch_delete,siteswitch_truncate,siteswitch_applied}')
+            '{siteswitch_numbers,siteswitch_insert,siteswitch_update,siteswitch_delete,siteswitch_truncate,siteswitch_applied,
+              siteswitch_deferred}')
         UNION ALL
         SELECT format('%s (mode %s)', regexp_replace(substr(pg_get_ruledef(oid, true), 8), '\s+', ' ', 'g'), ev_enabled)
         FROM pg_rewrite WHERE ev_class = t.oid

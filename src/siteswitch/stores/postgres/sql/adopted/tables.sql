@@ -56,6 +56,7 @@ CREATE INDEX ON drawn (sequence, number);
 --   fitting            the harness itself is changing the kind's table
 --   notes, numbers     `name` has the JSON that the transaction's rows will carry
 --   watch              its trigger runs `finish`
+--   round, probe, early  see deferred.sql
 CREATE UNLOGGED TABLE pending (
     what text NOT NULL,
     kind text,
@@ -82,6 +83,19 @@ CREATE TABLE unplaced (
 );
 CREATE INDEX ON unplaced (tried);
 CREATE INDEX ON unplaced (state, tried);
+
+-- The tables that a migration has altered or filled at the standby, since `adopt` last compared them. See drafts.sql.
+CREATE TABLE drafted (
+    relation regclass PRIMARY KEY,
+    -- The names that its columns have lost.
+    dropped text[] NOT NULL DEFAULT '{}',
+    -- By number, the text that each new column began with in the rows that were there.
+    initials jsonb NOT NULL DEFAULT '{}',
+    -- If the writer has run the migration too, its rows cannot be told from their heads.
+    ambiguous boolean NOT NULL DEFAULT false,
+    -- A new column may hold drafts.
+    filled boolean NOT NULL DEFAULT false
+);
 
 -- Those of them that an operator has given up on.
 CREATE TABLE waived (kind text, name text, PRIMARY KEY (kind, name));

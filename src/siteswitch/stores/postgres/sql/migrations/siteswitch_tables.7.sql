@@ -21,3 +21,13 @@ BEGIN
         END IF;
     END LOOP;
 END $$;
+DROP TABLE IF EXISTS drafted;
+CREATE TABLE drafted (
+    relation regclass PRIMARY KEY, dropped text[] NOT NULL DEFAULT '{}', initials jsonb NOT NULL DEFAULT '{}',
+    ambiguous boolean NOT NULL DEFAULT false, filled boolean NOT NULL DEFAULT false);
+DROP FUNCTION IF EXISTS begin_round CASCADE;
+CREATE FUNCTION begin_round() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN END';
+CREATE CONSTRAINT TRIGGER round AFTER INSERT ON pending INITIALLY DEFERRED
+FOR EACH ROW WHEN (NEW.what = 'round') EXECUTE FUNCTION begin_round();
+CREATE CONSTRAINT TRIGGER probe AFTER INSERT ON pending DEFERRABLE
+FOR EACH ROW WHEN (NEW.what = 'probe') EXECUTE FUNCTION begin_round();

@@ -1,0 +1,136 @@
+"""A migration through the gateways, with the writer at work or a failover before `adopt` has ended it."""
+
+import asyncio
+
+import psycopg
+import pytest
+from tests.adoption.test_gateway import Gateways
+
+from siteswitch_lab.gateways import MIGRATIONS_PORT, SQL_PORT, serving, settings
+from siteswitch_lab.waiting import wait_for
+
+
+class Shop(Gateways):
+    def __init__(self, app):
+        super().__init__(app)
+        self.app = app
+
+    async def create(self, tables, rows):
+        await self.app.everywhere(f"SET ROLE shop; {tables}")
+        await self.app.sql(self.app.writer, rows)
+        self.app.must("adopt")
+
+    def draft(self, sql):
+        self._run(self.app.standby, MIGRATIONS_PORT, sql)
+
+    def ask(self, sql):
+        wait_for(self.app.lab.folder, "writes", lambda: self.probe(self.app.writer, "/writable") == 200)
+        return self._run(self.app.writer, SQL_PORT, sql)
+
+    def _run(self, site, port, sql):
+        with psycopg.connect(self.url(site, port), autocommit=True) as connection:
+            cursor = connection.execute(sql)
+            return cursor.description and cursor.fetchall()
+
+    def fail_over(self):
+        self.app.fail_over("needs_attention")
+
+    def rejoin(self):
+        assert self.app.lab.run("rejoin", "--site", self.app.standby)[1]["outcome"] in ("done", "needs_attention")
+
+
+@pytest.fixture(scope="module")
+def shop(app):
+    asyncio.run(app.everywhere("CREATE USER shop PASSWORD 'secret'; GRANT CREATE ON SCHEMA public TO shop"))
+    app.configure('\n[adopt]\ntables = ["*"]\n' + settings(app.lab))
+    with serving(app.lab, "east", app.path_of("east")), serving(app.lab, "west", app.path_of("west")):
+        yield Shop(app)
+
+
+async def test_the_writers_rows_wait_for_a_migration_at_the_standby(app, shop):
+    await shop.create("CREATE TABLE visits (id int PRIMARY KEY, n int)", "INSERT INTO visits VALUES (1, 0)")
+    drafting = asyncio.create_task(asyncio.to_thread(shop.draft, "UPDATE visits SET n = 1; SELECT pg_sleep(4)"))
+    await app.until(lambda: app.rows(app.standby, "SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep'"))
+    shop.ask("UPDATE visits SET n = 2")
+    try:
+        await drafting
+    finally:
+        app.must("adopt")
+    assert await app.agree("visits") == ["(1,2)"]
+
+
+async def test_a_failover_keeps_no_draft_in_a_new_column_and_loses_no_dropped_one(app, shop):
+    await shop.create(
+        "CREATE TABLE users (id int PRIMARY KEY, role text); CREATE TABLE homes (id int PRIMARY KEY, street text)",
+        "INSERT INTO users VALUES (1, 'admin'), (2, 'admin'); INSERT INTO homes VALUES (1, 'High')",
+    )
+    step = "ALTER TABLE users ADD is_admin bool NOT NULL DEFAULT false; UPDATE users SET is_admin = true"
+    shop.draft(f"{step} WHERE role = 'admin'; ALTER TABLE homes DROP street")
+    shop.ask("UPDATE users SET role = 'member' WHERE id = 2")
+    shop.ask(f"{step} WHERE role = 'admin'")
+    await app.agree("(SELECT id, role FROM users)")
+    with pytest.raises(psycopg.OperationalError, match="a migration has changed"):
+        shop.connect(app.standby)
+    shop.fail_over()
+    assert shop.ask("SELECT id FROM users WHERE is_admin") == [(1,)]
+    shop.ask("ALTER TABLE homes ADD street text")
+    shop.rejoin()
+    app.must("adopt")
+    assert await app.agree("users", "homes") == sorted(["(1,admin,t)", "(2,member,f)", "(1,High)"])
+
+
+@pytest.mark.parametrize(
+    ("table", "steps", "look", "right"),
+    [
+        (
+            "goods",
+            [
+                "ALTER TABLE goods ADD cents int; UPDATE goods SET cents = 100 * n",
+                "ALTER TABLE goods DROP n; ALTER TABLE goods RENAME cents TO n",
+            ],
+            "goods",
+            ["(2,700)"],
+        ),
+        (
+            "staff",
+            [
+                "CREATE TABLE grades (id serial PRIMARY KEY, n int); INSERT INTO grades (n) SELECT n FROM staff",
+                "ALTER TABLE staff ADD grade int REFERENCES grades",
+                "UPDATE staff SET grade = (SELECT id FROM grades WHERE n = staff.n)",
+            ],
+            "(SELECT s.id, g.n FROM staff s JOIN grades g ON g.id = grade)",
+            ["(2,7)"],
+        ),
+    ],
+    ids=["a renamed column", "a new table"],
+)
+async def test_a_new_writer_that_cannot_know_the_rows_yields_to_the_old_one(app, shop, table, steps, look, right):
+    await shop.create(f"CREATE TABLE {table} (id int PRIMARY KEY, n int)", f"INSERT INTO {table} VALUES (1, 5), (2, 7)")
+    for step in steps:
+        shop.draft(step)
+    for step in (f"DELETE FROM {table} WHERE id = 1", *steps):
+        shop.ask(step)
+    shop.fail_over()
+    with pytest.raises(psycopg.OperationalError):
+        shop.connect(app.writer)
+    shop.rejoin()
+    assert "Switch back" in app.must("adopt", "--overwrite-standby", outcome="refused")["problems"][0]
+    app.switch()
+    app.must("adopt", "--overwrite-standby")
+    assert await app.agree(look) == right
+
+
+@pytest.mark.xfail(raises=psycopg.errors.InsufficientPrivilege, strict=True, reason="K183: TRUNCATE is always refused")
+async def test_a_migration_tool_can_truncate_its_table_of_versions(app, shop):
+    await shop.create("CREATE TABLE versions (version int PRIMARY KEY)", "INSERT INTO versions VALUES (1)")
+    shop.ask("TRUNCATE versions; INSERT INTO versions VALUES (2)")
+    assert await app.agree("versions") == ["(2)"]
+
+
+@pytest.mark.xfail(
+    raises=psycopg.errors.InvalidTableDefinition, strict=True, reason="K183: the added key is in the way"
+)
+async def test_a_table_that_was_given_a_key_can_get_one_of_its_own(app, shop):
+    await app.everywhere("SET ROLE shop; CREATE TABLE grants (role int)")
+    app.must("adopt", "--add-keys")
+    assert shop.ask("ALTER TABLE grants ADD PRIMARY KEY (role)") is None
