@@ -17,6 +17,7 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [findings](findings.md) | A finding has one table of transitions, and damage that comes back opens its line again. |
 | [checksums](checksums.md) | A keeper checks all that it reads, and mends a damaged file from one peer. |
 | [cell-by-cell](cell-by-cell.md) | Each cell is promoted, reported on and repaired by itself, and a failover answers in time whatever hangs. |
+| [first-starts](first-starts.md) | The first writer has a watermark before the journal has an intent. |
 | [read-leases](read-leases.md) | Deletes travel with the read leases, so none waits for a lagging store. |
 | [certain-deaths](certain-deaths.md) | A killed guard's lease and a killed primary's key are given up at once, and never on silence. |
 | [losses](losses.md) | A failover writes its losses into the journal, and `rejoin` does not compare the sites. |

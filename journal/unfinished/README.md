@@ -1,6 +1,5 @@
 # Fixes that were begun after 0.6.0, and not finished
 
-- [late-auditors.patch](late-auditors.patch) gives the first watermark before the first epoch opens, and K198's script holds with it. It was taken out: it has no test, and with it a report in `test_many_cells.py` looks for 282 bodies where under 180 are allowed. That is untraced.
 
 ## Untried designs
 

@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+import time
 
 import psutil
 import pytest
@@ -40,10 +41,10 @@ def test_work_under_way_may_finish_after_the_job_is_asked_to_stop(warden, tmp_pa
     assert (warden.stdout.read(), warden.wait(60)) == (b"finished\n", 143)
 
 
-@pytest.mark.xfail(strict=True, raises=psutil.TimeoutExpired, reason="the death signal reaches only the first process")
 def test_no_process_is_left_if_the_warden_is_killed_with_its_runner(warden, tmp_path):
+    time.sleep(3)  # Work in another session is covered from the warden's next search on.
     warden.kill()
     try:
-        warden.work.wait(3)
+        assert warden.communicate(timeout=20)[0] == b""  # Each of the job's processes holds this output open.
     finally:
         (tmp_path / "finish").touch()

@@ -6,7 +6,9 @@ It exits once every process that the job started has ended, also those that left
 
 import contextlib
 import ctypes
+import fcntl
 import os
+import resource
 import select
 import signal
 import subprocess
@@ -19,6 +21,7 @@ from siteswitch.runtime import clock
 
 TERMINATE = b"terminate"
 _TICK_S = 0.02
+_SEARCH_S = 0.5
 _PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
 _prctl = ctypes.CDLL(None).prctl
 
@@ -34,6 +37,42 @@ def kill_descendants() -> None:
             with contextlib.suppress(psutil.Error):  # One that may not be killed is waited for.
                 process.kill()
         psutil.wait_procs(descendants, timeout=_TICK_S)
+
+
+class _Tripwires:
+    """Has the kernel kill the job's process groups when the warden ends, though no process is left to do it.
+
+    Each group owns a pipe that only the warden holds. Whichever end closes first, the other sends its owner SIGKILL.
+    """
+
+    def __init__(self) -> None:
+        self._pipes: dict[int, tuple[int, int]] = {}
+        self._due = 0.0
+        _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+
+    def lay(self) -> None:
+        if clock.now() < self._due:
+            return
+        self._due, groups = clock.now() + _SEARCH_S, set[int]()
+        for process in psutil.Process().children(recursive=True):
+            with contextlib.suppress(ProcessLookupError):
+                groups.add(group := os.getpgid(process.pid))
+                if group not in self._pipes:
+                    self._lay_for(group)
+        for group in self._pipes.keys() - groups:
+            ends = self._pipes.pop(group)
+            for end in ends:  # The search can miss a group whose processes come and go, so it is disarmed first.
+                fcntl.fcntl(end, fcntl.F_SETFL, 0)
+            for end in ends:
+                os.close(end)
+
+    def _lay_for(self, group: int) -> None:
+        self._pipes[group] = os.pipe()
+        for end in self._pipes[group]:
+            fcntl.fcntl(end, fcntl.F_SETOWN, -group)
+            fcntl.fcntl(end, fcntl.F_SETSIG, signal.SIGKILL)
+            fcntl.fcntl(end, fcntl.F_SETFL, os.O_ASYNC)
 
 
 class _Orders:
@@ -53,9 +92,10 @@ class _Orders:
 
 def _supervise(job: int, orders: _Orders) -> int:
     """Until the job's first process ends. Once it has been asked to, its others may also finish their work."""
-    code, asked = -int(signal.SIGKILL), False
+    code, asked, tripwires = -int(signal.SIGKILL), False, _Tripwires()
     with contextlib.suppress(ChildProcessError):
         while (left_s := orders.deadline - clock.now()) > 0:
+            tripwires.lay()
             if orders.terminate and not asked:
                 asked = True
                 _signal_group(job, signal.SIGTERM)

@@ -9,8 +9,9 @@ from siteswitch.protocol.cache_lists import with_claim
 from siteswitch.protocol.journal import LANES, Incarnation, Lane
 from siteswitch.protocol.leases import MAX_DELETES
 from siteswitch.protocol.messages.scribes import DISTRUST_AHEAD_S, Announce, Distrust, Marks, marks_every_s
-from siteswitch.protocol.versions import Version, sequence_of
+from siteswitch.protocol.versions import ORIGIN, Version, sequence_of
 from siteswitch.replication.trust import watch
+from siteswitch.runtime.tasks import together
 from siteswitch.scribe.term import Term
 from siteswitch.site import Site
 from siteswitch.stores.cell import Cell
@@ -80,6 +81,20 @@ async def admit_if_unwatched(site: Site) -> None:
     here = state.sites[site.name]
     if state.writer != site.name and here.standing == "member" and now_ms - here.reported_ms > 3 * _unwatched_ms(site):
         await asyncio.gather(*(watch.admit(site, cell) for cell in site.stores.cells), return_exceptions=True)
+
+
+async def mark_first_rows(site: Site, term: Term) -> None:
+    """The first writer's rows have a watermark before the journal has an intent, whether or not its auditors run.
+    From then on, a database with no watermark cannot be told from one that was emptied."""
+
+    async def mark(cell: Cell) -> None:
+        own = await cell.rows.record()
+        if own.mark("rows") < ORIGIN and (await site.peer.rows[cell.index].record()).mark("rows") < ORIGIN:
+            await watch.finish_copy(cell, "rows", own.life, ORIGIN)
+
+    unmarked = not term.last.intents and _passed(term.state.sites[site.name].marks) < ORIGIN
+    if unmarked and site.name == site.config.first_writer:
+        await together(map(mark, site.stores.cells))
 
 
 class Watermarks:
