@@ -5,14 +5,18 @@ from dataclasses import replace
 from functools import partial
 from unittest import mock
 
+import pytest
 from steps import holds, until, write
 from test_absent_deletes import ask
 from test_backups import back_up, go_on_from, remember
+from test_carried import CARRYING
 from test_unseen_tries import served, west_unaware_of
 
 from siteswitch.guard import Unavailable, carrying
+from siteswitch.guard.parcels import Packer
 from siteswitch.protocol.file_notes import FileChange
-from siteswitch.protocol.journal import Fate, Intent
+from siteswitch.protocol.journal import Carriage, Fate, Intent
+from siteswitch.protocol.keys import Condition
 from siteswitch.protocol.operations import Failover, Reconcile, Rejoin
 from siteswitch.replication import rows
 from siteswitch.runtime import clock
@@ -153,3 +157,60 @@ async def resend_after_going_on_from_backups(world, clients, faults, operator):
 
 def test_a_resend_after_going_on_from_backups_undoes_no_delete():
     assert holds(resend_after_going_on_from_backups, Layout())
+
+
+async def write_as_a_cut_off_writer_is_replaced(how, world, clients, faults, operator):
+    await asyncio.sleep(4)
+    with faults.isolated("east"):
+        failover = asyncio.create_task(operator.order(Failover("west")))
+        await until(world.services["west-web-0"].writable)
+        assert world.services[WEB].writable()
+        if how == "put":
+            await write(clients, PAGE, "west")
+        else:
+            assert (await transact(world, "west-web-0", ["row-0"])).outcome == "acknowledged"
+        claims_to_write = world.services[WEB].writable()
+        await failover
+    return not claims_to_write
+
+
+@pytest.mark.parametrize("how", ["put", "transaction"])
+def test_no_write_is_acknowledged_while_the_old_writer_answers_marked_reads(how):
+    assert holds(partial(write_as_a_cut_off_writer_is_replaced, how), Layout())
+
+
+async def resend_a_put_that_was_built_on(world, clients, faults, operator):
+    change = replace(clients.new_put(PAGE), idempotent=True)
+    await asyncio.sleep(2)
+    with faults.lagging("rows", 30):
+        with mock.patch.object(Packer, "wish", return_value=Carriage.BARE):
+            first = await clients.write(change, "east")
+        second = await write(clients, PAGE, condition=Condition(one_of=(first.version,)))
+        await asyncio.sleep(1)
+        with faults.stopped("east"):
+            assert (await operator.order(Failover("west"))).complete and (await served(clients)).version == second
+            resend = await clients.write(change, "west", resend=True)
+            return (resend.version, (await served(clients)).version) == (first.version, second)
+
+
+def test_the_resend_of_a_put_that_only_a_later_write_replaced_gets_its_first_version():
+    assert holds(resend_a_put_that_was_built_on, CARRYING)
+
+
+async def retry_a_put_that_never_committed(world, clients, faults, operator):
+    change = replace(clients.new_put(PAGE), idempotent=True)
+    await asyncio.sleep(2)
+    with faults.cut([("west", "east"), ("witness", "east")]):
+        first = asyncio.create_task(clients.write(change, "east"))
+        await asyncio.sleep(0.2)
+        with faults.isolated("east"):
+            assert (await operator.order(Failover("west"))).outcome == "done"
+            assert (await first).outcome != "acknowledged"
+    await write(clients, PAGE, "west")
+    assert (await operator.order(Rejoin("east"))).outcome == "done"
+    await until(lambda: world.storage.sites["west"].shard(PAGE).tables.released)
+    return (await clients.write(change, "west", resend=True)).outcome == "acknowledged"
+
+
+def test_the_retry_of_a_put_that_never_committed_is_a_first_try():
+    assert holds(retry_a_put_that_never_committed, Layout())

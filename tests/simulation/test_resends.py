@@ -19,7 +19,7 @@ PAGE = PAGES[1]
 async def lose_a_put_and_its_resend(between, world, clients, faults, operator):
     put, west = replace(clients.new_put(PAGE), idempotent=True), world.storage.sites["west"].shard(PAGE)
     with faults.lagging("rows", 30):
-        assert (await clients.write(put, "east")).outcome == "acknowledged"
+        assert (first := await clients.write(put, "east")).outcome == "acknowledged"
         other, in_flight = replace(clients.new_put(PAGE), deleted=between == "delete", idempotent=True), []
         if between == "put":
             assert (await clients.write(other, "east")).outcome == "acknowledged"
@@ -35,7 +35,8 @@ async def lose_a_put_and_its_resend(between, world, clients, faults, operator):
                 if other.deleted:
                     assert (await clients.write(other, "west", resend=True)).outcome == "acknowledged"
                 resent = await clients.write(put, "west", resend=True)
-                assert resent.outcome == {"delete": "refused", "put": "unknown", None: "acknowledged"}[between]
+                assert resent.outcome == ("unknown" if between == "put" else "acknowledged")
+                assert (resent.version == first.version) == (between == "delete")
                 read = await clients.read(PAGE, "west")
                 assert read.outcome == {"delete": "absent", "put": "unavailable", None: "found"}[between]
 

@@ -1,0 +1,13 @@
+# Just after a failover, a client did not see its own write
+
+**Found by** an independent check of the commands and the shipped balancer (K127).
+
+**How it showed.** The writer was cut off as a failover was ordered. Clients got 201 from the new site, and then 404 for that page from the old one.
+
+**Cause.** The new site wrote after half a second, while the old one took itself for the writer until its leases ran out. Only deletes waited for that.
+
+**Fix.** A process's first puts and commits after a failover are acknowledged only once every reader has heard of it, or a lease's length has passed. Having each marked read ask a quorum would have cost a round trip on every one.
+
+**Cost.** The first acknowledgements come up to 3 s after the old site fell silent. A failover that is ordered later pays one round trip in each process.
+
+**Test.** See `test_no_write_is_acknowledged_while_the_old_writer_answers_marked_reads`, in tests/simulation/test_acknowledgements.py.
