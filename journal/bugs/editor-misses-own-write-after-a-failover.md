@@ -8,6 +8,6 @@
 
 **Fix.** A process's first puts and commits after a failover are acknowledged only once every reader has heard of it, or a lease's length has passed. Having each marked read ask a quorum would have cost a round trip on every one.
 
-**Cost.** The first acknowledgements come up to 3 s after the old site fell silent. A failover that is ordered later pays one round trip in each process.
+**Cost.** If the failover comes within 3 s of the fault, its first writes take up to 3 s longer. A later one costs one round trip in each process.
 
 **Test.** See `test_no_write_is_acknowledged_while_the_old_writer_answers_marked_reads`, in tests/simulation/test_acknowledgements.py.

@@ -160,17 +160,18 @@ def test_a_resend_after_going_on_from_backups_undoes_no_delete():
 
 
 async def write_as_a_cut_off_writer_is_replaced(how, world, clients, faults, operator):
+    async def is_writable(name):
+        return world.services[name].writable()  # By that process's own clock.
+
     await asyncio.sleep(4)
     with faults.isolated("east"):
-        failover = asyncio.create_task(operator.order(Failover("west")))
-        await until(world.services["west-web-0"].writable)
-        assert world.services[WEB].writable()
+        assert (await operator.order(Failover("west"))).outcome == "done"
+        assert await world.ask(WEB, is_writable(WEB), 1)
         if how == "put":
             await write(clients, PAGE, "west")
         else:
             assert (await transact(world, "west-web-0", ["row-0"])).outcome == "acknowledged"
-        claims_to_write = world.services[WEB].writable()
-        await failover
+        claims_to_write = await world.ask(WEB, is_writable(WEB), 1)
     return not claims_to_write
 
 

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Iterator
+from contextlib import suppress
 from functools import partial
 
 from siteswitch.guard.errors import GuardError
@@ -14,6 +15,7 @@ from siteswitch.recovery.repair.means import repair_writer
 from siteswitch.replication import adoptions
 from siteswitch.runtime.tasks import each
 from siteswitch.site import Site
+from siteswitch.stores.base import Floors
 from siteswitch.stores.postgres import file_notes
 from siteswitch.stores.postgres.tables import Tables
 
@@ -30,6 +32,7 @@ def duties(site: Site) -> Iterator[tuple[str, Callable[[], Awaitable[None]], flo
         yield "following the other site's sequences", partial(adoptions.take_numbers, site), 2
         yield "following the other site's buckets", partial(_follow_buckets, site), 3
         yield "finishing the changes of files", partial(_finish_file_changes, site, tables), 1
+        yield "discarding staged files", partial(_discard_abandoned, site, tables), 1
 
 
 async def _mark_standby(site: Site, tables: Tables) -> None:
@@ -83,3 +86,21 @@ async def _finish_file_changes(site: Site, tables: Tables) -> None:
                 log.warning("the change of the file %r is still unfinished: %s", key, error)
 
         await each(sorted(set(seen).intersection(await file_notes.keys_with_work(tables.database))), finish, at_once=8)
+
+
+async def _discard_abandoned(site: Site, tables: Tables) -> None:
+    """The staged files of transactions that never committed, and whose own processes could not remove them."""
+    if site.journal.state.writer != site.name or not await tables.is_upgraded():
+        return
+    for kind in (name for name, kind in site.config.kinds.items() if kind.body):
+        for key in await file_notes.staged_files(tables.database, kind):
+            if await _has_every_note(site, tables) and await file_notes.is_abandoned(tables.database, key):
+                with repair_writer(site) as writer, suppress(GuardError):  # The next round tries again.
+                    await FileChanges(site, writer).discard(key)
+
+
+async def _has_every_note(site: Site, tables: Tables) -> bool:
+    """A voided history may yet bring one, and a database that has gone backwards may lack one."""
+    standing, state = await tables.standing(), site.journal.state
+    is_whole = not standing.shortfall(Floors(0, state.sites[site.name].rows_floor), flawed=bool(standing.gaps))
+    return state.writer == site.name and not state.failover and not state.unheard_voids and is_whole
