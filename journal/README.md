@@ -103,6 +103,8 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [no-conversions](no-conversions.md) | `ALTER TABLE` may change no adopted value. |
 | [gateway](gateway.md) | A gateway speaks PostgreSQL's protocol for unchanged applications. |
 | [gateway-files](gateway-files.md) | S3 on the guard's files |
+| [deferred-work](deferred-work.md) | Deferred triggers run before the commit, in rounds, as they would at it. |
+| [failover-in-a-migration](failover-in-a-migration.md) | A failover puts a migrated table right if its rows can be known, and withholds it if not. |
 | [s3-calls-at-one-instant](s3-calls-at-one-instant.md) | Copies, completions, aborts and their resends |
 | [changes-that-run-twice](changes-that-run-twice.md) | Schema changes that run at both sites |
 | [actors](actors.md) | Saying whose work was lost |

@@ -3,6 +3,7 @@
 import asyncio
 import threading
 
+import asyncpg
 import psycopg
 import pytest
 from tests.adoption.test_gateway import Gateways
@@ -140,6 +141,13 @@ async def test_the_standby_grants_no_lock_on_a_row(app, connect):
         with client.transaction():
             client.execute("INSERT INTO own_notes VALUES (1)")
             assert value(client, "SELECT count(*) FROM jobs") == 1
+    fetching = await asyncpg.connect(Gateways(app).url(app.standby))
+    try:
+        with pytest.raises(asyncpg.ReadOnlySQLTransactionError):
+            async with fetching.transaction():
+                await fetching.fetchrow("SELECT id FROM jobs FOR UPDATE")  # It leaves its portal suspended.
+    finally:
+        await fetching.close()
 
 
 def test_a_cursor_is_not_filled_inside_a_commit_that_others_wait_for(connect):

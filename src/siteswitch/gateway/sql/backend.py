@@ -51,7 +51,7 @@ class Backend:
         self.dialect = Dialect()
         self.in_block = self.aborted = self.skipping = self.copying = False
         self.tag = b""
-        """Of the last CommandComplete."""
+        """Of the last CommandComplete. A portal that is suspended counts as a FETCH."""
         self.failed = False
         """There has been an error since the client was last told that the session is ready."""
         self.farewell = b""
@@ -172,6 +172,8 @@ class Backend:
         if kind == wire.COMPLETE:
             self.tag, self.aborted = reply[5:-1], False
             self.in_block |= self.tag in (b"BEGIN", b"START TRANSACTION")
+        elif kind in _SUCCESSES:
+            self.tag = b"FETCH"
         if isinstance(sink, list):
             sink.append(reply)
         elif sink is Client.AS_THEY_ARE:
