@@ -6,8 +6,10 @@
 
 **Cause.** The report restored one body for each key: the newest whose parcel had been sent, whether or not it had arrived.
 
-**Fix.** It restores the newest whose parcel is safe, and also tries the newest that was only sent. The repair, the scrubber and the full copy still read no parcels.
+**Fix.** It restores the newest whose parcel is safe, and tries every later one that was only sent. A repair also asks the keepers before it gives a body up.
 
-**Cost.** A report checks up to one more body for each key.
+The first fix tried only the newest that was sent, and a second independent check broke it. A scribe that dies before it records an outcome leaves a carried put marked as only sent.
+
+**Cost.** A report checks one more body for each late parcel.
 
 **Test.** tests/simulation/test_parcels_in_recovery.py.

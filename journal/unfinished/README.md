@@ -11,7 +11,6 @@
 
 ## What the fixes so far leave of their kinds
 
-- A put whose parcel is late is marked neither carried nor bare. Repairs, resolutions and copies from an adopted bucket go bare. The repair, the scrubber and the full copy read no parcels.
+- A put whose parcel is late is marked neither carried nor bare. Repairs, resolutions and copies from an adopted bucket go bare. The scrubber and the full copy read no parcels, so a body that only the keepers have waits for `reconcile`.
 - An application's own pool may read from a deposed primary. A SQL `DELETE` of a row that only a fenced site has leaves no tombstone.
 - A successor does not go on with `--accept-backup`. A restore of a dump without the harness's schema passes for a migration if it breaks off before it drops a table.
-- The expected failures of `test_lost_keys.py` do not check the simulator's other rules.

@@ -13,7 +13,7 @@ from siteswitch.journal.parcels import fetch_parcels
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.file_notes import FileChange
 from siteswitch.protocol.messages.parcels import FetchParcels, Keep
-from siteswitch.protocol.operations import Reconcile, Rejoin, Switch
+from siteswitch.protocol.operations import Audit, Reconcile, Rejoin, Switch
 from siteswitch_lab.simulation import layout
 from siteswitch_lab.simulation.layout import ALL, Layout
 
@@ -38,7 +38,7 @@ def test_a_body_that_is_copied_in_pieces_comes_whole_from_its_parcel(how):
     assert offences(partial(move_with_a_large_page, how), Layout(carry_bytes=2 << 20)) == []
 
 
-async def put_over_a_carried_file_with_a_late_parcel(scene):
+async def put_over_a_carried_file_with_a_late_parcel(scribe_dies, scene):
     async def never_arrive(node, message, real):
         await asyncio.sleep(3)
         raise Unreachable
@@ -46,7 +46,14 @@ async def put_over_a_carried_file_with_a_late_parcel(scene):
     scene.world.kill("west-auditor-0")
     scene.ending.callback(scene.world.start, "west-auditor-0")
     scene.stall()
+    unheard = [True] * scribe_dies
+    scene.lose_outcomes(lambda _: unheard)
     first = await scene.put()
+    if scribe_dies:  # Its successor cannot know that the parcel was safe.
+        scene.world.kill("east-scribe-0")
+        unheard.clear()
+        scene.world.start("east-scribe-0")
+        await asyncio.sleep(6)
     scene.intercept(Keep, never_arrive)
     second = await scene.put()
     assert (first.carried, second.outcome, second.carried) == (True, "acknowledged", False)
@@ -55,8 +62,27 @@ async def put_over_a_carried_file_with_a_late_parcel(scene):
         assert await scene.shown() == first.version
 
 
-def test_a_late_parcel_does_not_hide_the_carried_one_beneath_it():
-    assert offences(put_over_a_carried_file_with_a_late_parcel, DEFAULTS) == []
+@pytest.mark.parametrize("scribe_dies", [False, True])
+def test_a_late_parcel_does_not_hide_the_carried_one_beneath_it(scribe_dies):
+    assert offences(partial(put_over_a_carried_file_with_a_late_parcel, scribe_dies), DEFAULTS) == []
+
+
+async def lose_the_only_stored_body(scene):
+    scene.faults.loses_data = True
+    with scene.faults.stopped("west"):
+        await asyncio.sleep(5)
+        put = await scene.put()
+        await asyncio.sleep(3)
+        scene.world.storage.sites["east"].bodies["blobs"].lose([(FILE, put.version)])
+        assert await scene.shown(site="east") == "unavailable"
+        await scene.operator.order(Audit())
+        await asyncio.sleep(3)
+        await scene.operator.order(Reconcile(give_up_on="west"))
+        assert await scene.shown(site="east") == put.version
+
+
+def test_no_body_is_given_up_while_a_keeper_has_it():
+    assert offences(lose_the_only_stored_body, DEFAULTS) == []
 
 
 async def put_slowly_past_full_keepers(scene):

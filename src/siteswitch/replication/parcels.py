@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from siteswitch.journal.parcels import fetch_parcels
 from siteswitch.network.calls import Unreachable
+from siteswitch.payload import Payload
 from siteswitch.protocol.basis import tombstone_of
 from siteswitch.protocol.early import Known, Rulings, may_apply, rule_on
 from siteswitch.protocol.journal import Carriage, Fate, Intent, Loss, State
@@ -94,6 +95,12 @@ async def restore(
             await copy_bodies(_Unpacked(found), site.stores, cell, puts, absent=absent)
         restored.update(found)
     return restored
+
+
+async def carried_bodies(site: Site, cell: Cell, puts: list[Intent]) -> list[Payload | None]:
+    """The body of each whose parcel a keeper still has."""
+    found, _ = await _unpack(site, cell, site.journal.state, puts)
+    return [Payload(found[put.version].body) if put.version in found else None for put in puts]
 
 
 async def keep_stranded(site: Site, cell: Cell, lost: Iterable[Intent]) -> set[Version]:

@@ -5,7 +5,7 @@ import logging
 from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
-from functools import cached_property
+from functools import cached_property, partial
 from typing import TypeVar
 
 from msgspec import structs
@@ -15,17 +15,20 @@ from siteswitch.guard.errors import ConditionFailed, GuardError, Overtaken, Wron
 from siteswitch.guard.lease import Lease
 from siteswitch.guard.writes import Receipt, Writer
 from siteswitch.payload import Payload
+from siteswitch.protocol.basis import intent_of
 from siteswitch.protocol.journal import UNCONFIRMED, Intent
 from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
 from siteswitch.protocol.salvage import is_salvaged
 from siteswitch.protocol.versions import Version
 from siteswitch.replication.downloads import Downloads
+from siteswitch.replication.parcels import carried_bodies
 from siteswitch.replication.rendering import render
 from siteswitch.replication.source import stranded_at_peer
 from siteswitch.runtime.batcher import Batcher, runs_of
 from siteswitch.runtime.tasks import Tasks, together
 from siteswitch.site import Site
 from siteswitch.stores.base import Rows, Unreadable
+from siteswitch.stores.carrying import can_carry
 from siteswitch.stores.limited import share_of
 from siteswitch.stores.sharded import Stores
 from siteswitch.stores.wholeness import load_body
@@ -158,7 +161,22 @@ class Means:
                 and (body := await self._stored(other))
             ):
                 return body
-        return None
+        return await self._from_a_parcel(revision)
+
+    async def _from_a_parcel(self, revision: Revision) -> Payload | None:
+        """Nothing is given up while a keeper has it. An early repair follows a report, which has asked them already."""
+        stores = self.site.stores
+        if self.early_from is not None or not (self.site.config.carry_bytes and can_carry(stores)):
+            return None
+        body = await self._parcels[stores.shard_index(revision.key)].submit(intent_of(revision))
+        return body if body and revision.body and body.matches(revision.body) else None
+
+    @cached_property
+    def _parcels(self) -> list[Batcher[Intent, Payload | None]]:
+        site = self.site
+        return [
+            Batcher(site.tasks, partial(carried_bodies, site, cell), at_once=2, size=50) for cell in site.stores.cells
+        ]
 
     @cached_property
     def _stranded_of(self) -> Batcher[Key, dict[Version, Revision]]:

@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from itertools import chain, islice
 
@@ -32,8 +32,9 @@ class Window:
     tombstones a restore may have taken since the promotion."""
     carried: dict[Key, Intent] = field(default_factory=dict)
     """The newest for each key whose parcel is safe."""
-    sent: dict[Key, Intent] = field(default_factory=dict)
-    """The newest whose parcel may have reached no keeper. It never stands in for a carried one."""
+    sent: dict[Key, list[Intent]] = field(default_factory=dict)
+    """All above that one whose parcels are not known to be safe. None stands in for another: any may have reached no
+    keeper, and any may have been acknowledged as carried, by a scribe that died before it recorded that."""
     whole: set[Version] = field(default_factory=set)
     """Those whose bodies this report has seen to already."""
     lost: dict[Key, list[Loss]] = field(default_factory=dict)
@@ -51,9 +52,13 @@ class Window:
             yield page
 
     def add_write(self, intent: Intent) -> None:
-        newest = self.carried if intent.carriage >= Carriage.CARRIED else self.sent
-        if intent.carriage and newest.get(intent.key, intent).version <= intent.version:
-            newest[intent.key] = intent
+        if intent.carriage and self.carried.get(intent.key, intent).version <= intent.version:
+            if intent.carriage < Carriage.CARRIED:
+                self.sent.setdefault(intent.key, []).append(intent)
+            else:
+                self.carried[intent.key] = intent
+                if later := [put for put in self.sent.pop(intent.key, ()) if put.version > intent.version]:
+                    self.sent[intent.key] = later
         older = self.written.setdefault(intent.key, intent)
         if older is not intent:
             older, newer = (older, intent) if older.version < intent.version else (intent, older)
@@ -61,9 +66,10 @@ class Window:
             if older.deleted or newer.expected or epoch_of(newer.version) != epoch_of(older.version):
                 self.beneath.setdefault(intent.key, []).append(older)
 
-    def in_parcels(self, keys: Iterable[Key]) -> list[Intent]:
+    def in_parcels(self, keys: Sequence[Key]) -> list[Intent]:
         """The puts whose bodies these keys may need from the journal."""
-        return [puts[key] for key in keys for puts in (self.carried, self.sent) if key in puts]
+        carried = [self.carried[key] for key in keys if key in self.carried]
+        return carried + [put for key in keys for put in self.sent.get(key, ())]
 
     def add_loss(self, loss: Loss) -> None:
         self.lost.setdefault(loss.intent.key, []).append(loss)
