@@ -90,15 +90,18 @@ async def take_a_lost_files_name(scene):
     scene.stall()
     first = await scene.put(condition=Condition(exists=False), **BARE)
     await scene.put(PAGE, links=(FILE,))
-    async with scene.failed_over():
-        assert (await scene.put(site="west", condition=Condition(exists=False))).outcome == "refused"
+    complete = scene.world.layout.witness
+    async with scene.failed_over(confirm_down=() if complete else ("east",)):
+        rival = await scene.put(site="west", condition=Condition(exists=False), idempotent=True)
+        assert rival.outcome == ("refused" if complete else "unknown")
         assert await scene.shown(PAGE) == "unavailable"
     await rejoin(scene)
     assert (await scene.clients.read(FILE, "west")).found.data == first.change.data
 
 
-def test_a_create_only_put_cannot_take_a_lost_files_name():
-    assert offences(take_a_lost_files_name) == []
+@pytest.mark.parametrize("witness", [True, False])
+def test_a_create_only_put_cannot_take_a_lost_files_name(witness):
+    assert offences(take_a_lost_files_name, replace(CARRYING, witness=witness)) == []
 
 
 async def listed(scene):

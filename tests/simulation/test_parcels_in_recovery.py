@@ -85,8 +85,9 @@ def test_no_body_is_given_up_while_a_keeper_has_it():
     assert offences(lose_the_only_stored_body, DEFAULTS) == []
 
 
-async def put_slowly_past_full_keepers(scene):
+async def put_slowly_past_full_keepers(silent, scene):
     async def refuse(node, message, real):
+        await asyncio.sleep(2 * (node == silent))
         return []
 
     world = scene.world
@@ -98,8 +99,9 @@ async def put_slowly_past_full_keepers(scene):
     await scene.put(deleted=True)  # The checker knows only the clients' writes.
 
 
-def test_every_put_that_the_keepers_refuse_is_marked_bare():
-    assert offences(put_slowly_past_full_keepers, DEFAULTS) == []
+@pytest.mark.parametrize("silent", [None, "west-keeper-0"])
+def test_every_put_that_the_keepers_refuse_is_marked_bare(silent):
+    assert offences(partial(put_slowly_past_full_keepers, silent), DEFAULTS) == []
 
 
 async def lose_the_site_after_storing(how, scene):

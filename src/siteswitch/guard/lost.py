@@ -69,10 +69,10 @@ async def _lost(stores: Stores, shard: int, heads: dict[Key, Head]) -> dict[Key,
     return lost
 
 
-async def expect_resend(rows: Rows, put: Write, lost: Sequence[Intent]) -> None:
+async def is_resend(rows: Rows, put: Write, lost: Sequence[Intent]) -> bool:
     """For a conditional put of a lost key. Only a resend goes on, since the database judges that by its first try."""
-    if not (put.request and (any(one.request == put.request for one in lost) or await rows.remembered([put.request]))):
-        raise Missing(LOST)
+    request = put.request
+    return bool(request and (any(one.request == request for one in lost) or await rows.remembered([request])))
 
 
 async def next_lost(stores: Stores, shard: int, after: Key) -> Key | None:

@@ -85,14 +85,17 @@ class Shipper:
         """The most that these puts may count on."""
         term, now = self._term, clock.now()
         routes = [route for route in self._routes if route.budget.has_room(now) and not route.breaker.is_resting]
+        routes = [route for route in routes if not term.held.keys().isdisjoint(route.keepers)]  # It answers at all.
         if len(routes) < 2:
             return [Carriage.BARE] * len(calls)
         call = Keep(term.state.epoch, [parcel for call in calls for parcel in call], pass_on=True)
         size, held = bytes_in(call.parcels), 0
         sending = [term.tasks.spawn(self._send_to(route, call, route.budget.send(size, now))) for route in routes]
-        for sent in asyncio.as_completed(sending):
+        for answered, sent in enumerate(asyncio.as_completed(sending), 1):
             if (held := held + await sent) == 2:
                 return [Carriage.EARLY] * len(calls)
+            if held + len(sending) - answered < 2:
+                break
         return [Carriage.BARE] * len(calls)  # Their parcels will never be safe, and their clients must be told.
 
     async def _send_to(self, route: _Route, call: Keep, shipment: Shipment) -> bool:

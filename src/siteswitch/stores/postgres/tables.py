@@ -335,12 +335,6 @@ class Tables:
         rows = await self.database.fetch(sql, timeout_s=6 * TIMEOUT_S) if await self.installed() else []
         return {(kind, name): (version or 0, problem) for kind, name, version, problem in rows}
 
-    async def is_lost(self, key: Key) -> bool:
-        """Whether a write above the key's head was lost, and has not been repaired or given up."""
-        sql = """SELECT EXISTS (SELECT FROM losses WHERE key = $1 AND NOT released AND NOT deleted
-                                AND version + 0 > coalesce((SELECT version FROM heads WHERE key = $1), 0))"""
-        return bool(await self.database.value(sql, from_key(key)))
-
     async def lost_bodies(self, key: Key) -> dict[Version, bytes]:
         """The digests of the bodies of all the key's writes that were ever lost."""
         sql = "SELECT version, digest FROM losses WHERE key = $1 AND digest IS NOT NULL"
