@@ -6,8 +6,12 @@
 
 **Cause.** Every row of a voided transaction became a conflict, so that none was applied in part.
 
-**Fix.** Before the old site serves, the rejoin applies each missed delete whose row has no later write, through the table's constraints and triggers. It applies the whole transaction if the voided entries name its rows and none has changed. Otherwise the deletes stand alone, and the rest become conflicts. A delete that a constraint refuses, or that would cascade to a later write, stays a conflict, and its row is served meanwhile.
+**Fix.** If the missed transactions include a delete and none of their rows has changed, the rejoin replays them all as one, before the old site serves. Otherwise it applies the deletes of unchanged rows alone, and the rest become conflicts. A replay is rolled back unless it changes exactly the missed rows.
 
-**Cost.** Such a transaction may be applied without those before it, or in part, until its conflicts are settled.
+The first fix replayed only the transactions that deleted, and let cascades and triggers run. An independent check showed it deleting rows that an earlier transaction had moved to another parent, applying half of a transfer, and paying a refund twice.
+
+**Still open.** A delete stays a conflict, and its row is served, if a later row refers to it or a trigger would write another row. So does one whose key was inserted again, unless all can be replayed.
+
+**Cost.** A delete that is applied alone lacks the rest of its transaction until those conflicts are settled.
 
 **Test.** tests/simulation/test_lost_keys.py and tests/adoption/test_losses.py.

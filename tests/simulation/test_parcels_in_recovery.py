@@ -4,7 +4,7 @@ import asyncio
 from functools import partial
 
 import pytest
-from steps import FILE, PAGE
+from steps import FILE, PAGE, beneath_the_loss
 from test_carried import offences
 
 from siteswitch.auditor import auditor
@@ -58,6 +58,7 @@ async def put_over_a_carried_file_with_a_late_parcel(scribe_dies, scene):
     second = await scene.put()
     assert (first.carried, second.outcome, second.carried) == (True, "acknowledged", False)
     async with scene.failed_over():
+        assert (await scene.shown(), beneath_the_loss(scene.world, "west", FILE)) == ("unavailable", first.version)
         await scene.operator.order(Reconcile(give_up_on="east"))
         assert await scene.shown() == first.version
 

@@ -4,6 +4,7 @@ import asyncio
 import copy
 from contextlib import ExitStack, asynccontextmanager
 from dataclasses import replace
+from unittest import mock
 
 import pytest
 
@@ -129,7 +130,6 @@ def no_rivals_for_a_delete(patch):
 
 def no_return_of_collected_revisions(patch):
     patch(collected, "_return_collected", nothing)
-    patch("siteswitch.guard.lost._lost", lambda *_: asyncio.sleep(0, {}))  # It withholds such a key too.
 
 
 def no_order_of_transactions(patch):
@@ -297,9 +297,11 @@ async def fail_over_to_a_restored_standby(world, clients, faults, operator):
         rows.restore(backup)
         await operator.order(Failover("west"))
     order = asyncio.create_task(operator.order(Rejoin("east")))
-    while not order.done():
-        await clients.read(PAGE, "east")
-        await asyncio.sleep(0.01)
+    # A lost key is withheld only until its finding ends. What it then shows must be right from the start.
+    with mock.patch("siteswitch.guard.lost._lost", lambda *_: asyncio.sleep(0, {})):
+        while not order.done():
+            await clients.read(PAGE, "east")
+            await asyncio.sleep(0.01)
 
 
 async def fail_over_behind_an_undecided_transaction(world, clients, faults, operator):

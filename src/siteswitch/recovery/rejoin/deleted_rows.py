@@ -1,14 +1,13 @@
 """The deletes of adopted rows that this site never saw stand from the rejoin on, as those of any other key do.
 
-A delete removes only the version that it saw, or an older one. So no row that this site has written since is deleted,
-by a cascade either. The rest of a delete's transaction is applied with it, if the journal still names those rows and
-none of them has changed. Whatever is not applied becomes a conflict.
+A transaction may build on any before it. So the missed ones are replayed together, if none of their rows has changed
+since. Otherwise only the deletes of unchanged rows are applied, and all else becomes a conflict. Either way nothing is
+written but the missed rows themselves: a replay to which a cascade or a trigger would add anything is refused.
 """
 
 import logging
 from collections.abc import Sequence
-from itertools import chain
-from typing import NamedTuple
+from dataclasses import dataclass, field
 
 from siteswitch.guard.errors import ConditionFailed, GuardError, InvalidRequest, Overtaken
 from siteswitch.guard.writes import Writer
@@ -29,80 +28,94 @@ from siteswitch.stores.losses import pages_of_losses
 
 log = logging.getLogger(__name__)
 _PAGE = 500
+_MOST_REPLAYED = 20_000
 
 
-class _Rewrite(NamedTuple):
-    row: Revision
-    over: Version
-    """The head that it may replace, or 0."""
+@dataclass
+class _Missed:
+    """The writes of adopted rows that committed, and whose findings are open."""
+
+    unchanged: dict[Revision, Version] = field(default_factory=dict)
+    """In version order, those whose rows have no later write, each with its head. It has every such delete."""
+    is_whole: bool = True
+    """It has every other write too."""
+    newest: dict[Key, Version] = field(default_factory=dict)
 
 
-async def apply_deleted_rows(site: Site, state: State, transactions: Sequence[range]) -> None:
-    """Once the voided writes are listed. `transactions` has the versions of each that is known to have deleted."""
+async def apply_deleted_rows(site: Site, state: State) -> None:
+    """Once the voided writes are listed."""
     if not state.voids or len(site.stores.cells) > 1:  # Adopted tables need a single shard.
         return
-    newest = await _newest_losses(site, max(below for _, below in state.voids))
-    named = {version for versions in transactions for version in versions}
-    wanted = [loss for loss in newest if loss.intent.deleted or loss.intent.version in named]
-    left = {one.row.version: one for some in batches(wanted, _PAGE) for one in await _unchanged(site, some)}
-    whole = [[left[v] for v in versions] for versions in transactions if all(v in left for v in versions)]
-    await _apply(site, whole, left)
-    # A row that others refer to can go only once they have.
-    while await _apply(site, [[one] for one in left.values() if one.row.deleted], left):
-        pass
+    losses, missed = await _lost_rows(site, max(below for _, below in state.voids)), _Missed()
+    for some in batches(losses, _PAGE) if any(loss.intent.deleted for loss in losses) else ():
+        await _gather(site, some, missed)
+    rows = missed.unchanged
+    if not (deletes := [row for row in rows if row.deleted]):
+        return
+    with repair_writer(site) as writer:
+
+        async def replay(some: Sequence[Revision]) -> bool:
+            return await _replay(site, writer, {row: rows[row] for row in some})
+
+        async def refused_among(some: Sequence[Revision]) -> Sequence[Revision]:
+            if len(some) <= _PAGE and await replay(some):
+                return []
+            half = len(some) // 2
+            return [*await refused_among(some[:half]), *await refused_among(some[half:])] if half else some
+
+        # The journal does not keep the order of a transaction's statements, on which a foreign key may insist.
+        other_order = [*(row for row in rows if not row.deleted), *reversed(deletes)]
+        if missed.is_whole and (await replay(list(rows)) or await replay(other_order)):
+            return
+        left: Sequence[Revision] = [row for row in deletes if row.version == missed.newest[row.key]]
+        while left and len(left) > len(left := await refused_among(left)):
+            pass  # A row that others refer to can go only once they have.
 
 
-async def _newest_losses(site: Site, below: Version) -> list[Loss]:
-    """Of each adopted row."""
-    newest: dict[Key, Loss] = {}
+async def _lost_rows(site: Site, below: Version) -> list[Loss]:
+    found: dict[Version, Loss] = {}
     for rows in (site.peer.rows[0], site.stores.rows[0]):
         async for losses in pages_of_losses(rows, _PAGE, below=below, unreleased=True):
-            for loss in losses:
-                if is_row(key := loss.intent.key) and newest.get(key, loss).intent.version <= loss.intent.version:
-                    newest[key] = loss
-    return sorted((loss for loss in newest.values() if not is_hole(loss.intent)), key=lambda loss: loss.intent.version)
+            found |= {one.intent.version: one for one in losses if is_row(one.intent.key) and not is_hole(one.intent)}
+    return [found[version] for version in sorted(found)]
 
 
-async def _unchanged(site: Site, losses: Sequence[Loss]) -> list[_Rewrite]:
-    """Those that committed, whose findings are open, and whose rows have no later write."""
-    keys = [loss.intent.key for loss in losses]
+async def _gather(site: Site, losses: Sequence[Loss], missed: _Missed) -> None:
+    keys = list({loss.intent.key: None for loss in losses})
     found = {loss.intent.version: tombstone_of(loss.intent) for loss in losses if loss.intent.deleted and loss.certain}
     found |= {row.version: row for stores in (site.stores, site.peer) for row in await stores.stranded(keys)}
     unended = {line.version for line in await site.stores.findings_of(keys, "open")}
     heads = {key: head.version for key, head in (await site.stores.heads(keys)).items()}
-    rows = (found[version] for loss in losses if (version := loss.intent.version) in found and version in unended)
-    return [_Rewrite(row, heads.get(row.key, 0)) for row in rows if heads.get(row.key, 0) < row.version]
+    for loss in losses:
+        key, version = loss.intent.key, loss.intent.version
+        if version in unended and ((row := found.get(version)) or loss.certain):
+            missed.newest[key], head = version, heads.get(key, 0)
+            if row and head < version and (row.deleted or len(missed.unchanged) < _MOST_REPLAYED):
+                missed.unchanged[row] = head
+            else:
+                missed.is_whole = False
 
 
-async def _apply(site: Site, groups: list[list[_Rewrite]], left: dict[Version, _Rewrite]) -> bool:
-    """Each group whole or not at all. It takes what it applies out of `left`, and says whether there was any."""
-
-    async def together_or_halved(some: Sequence[list[_Rewrite]]) -> None:
-        rows = dict(chain.from_iterable(some))
-        try:
-            await _write(site, writer, rows)
-        except (ConditionFailed, InvalidRequest, Overtaken) as refusal:
-            if len(some) == 1:
-                log.warning("the delete of %s %r cannot be applied: %s", *some[0][0].row.key, refusal)
-            for part in batches(some, (len(some) + 1) // 2) if len(some) > 1 else ():
-                await together_or_halved(part)
-        except GuardError as error:
-            raise Fault(f"the deletes that {site.name} had missed could not be applied: {error}") from error
-        else:
-            applied = {left.pop(row.version).row.version for row in rows}
-            lines = [f for f in await site.stores.findings_of([r.key for r in rows], "open") if f.version in applied]
-            await site.stores.casebook.record([end(f, replayed(f.version)) for f in lines])
-
-    before = len(left)
-    for page in batches(groups, _PAGE):
-        with repair_writer(site) as writer:
-            await together_or_halved(page)
-    return len(left) < before
+async def _replay(site: Site, writer: Writer, rows: dict[Revision, Version]) -> bool:
+    """All of them or none."""
+    try:
+        await _write(site, writer, rows)
+    except (ConditionFailed, InvalidRequest, Overtaken) as refusal:
+        if len(rows) == 1:
+            log.warning("the delete of %s %r cannot be applied: %s", *next(iter(rows)).key, refusal)
+        return False
+    except GuardError as error:
+        raise Fault(f"the deletes that {site.name} had missed could not be applied: {error}") from error
+    for some in batches(list(rows), _PAGE):
+        applied = {row.version for row in some}
+        lines = await site.stores.findings_of(list({row.key: None for row in some}), "open")
+        await site.stores.casebook.record([end(f, replayed(f.version)) for f in lines if f.version in applied])
+    return True
 
 
 async def _write(site: Site, writer: Writer, rows: dict[Revision, Version]) -> None:
     if site.stores.tables():
-        await keep_rows(site, writer, rows, spare_later=True)
+        await keep_rows(site, writer, rows, exactly=True)
         return
     if len(rows) > 1:
         raise ConditionFailed("A store that has no tables takes one row at a time.")

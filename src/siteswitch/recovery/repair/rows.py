@@ -1,4 +1,4 @@
-"""Settles the findings of adopted tables. No transaction is replayed: by now it might be one that could not commit.
+"""Settles the findings of adopted tables. It replays no transaction: by now one might be unable to commit.
 
 One that a failover left out was acknowledged to nobody, and is dropped. A hole is filled. Any other stranded row
 is kept as a conflict.
@@ -32,8 +32,10 @@ from siteswitch.site import Site
 from siteswitch.stores.base import NotSent
 
 _WRITE_S, _ROW_S = 60.0, 0.01
-_DELETES_ABOVE = """SELECT EXISTS (SELECT FROM siteswitch_tables.changed()
-                    WHERE image IS NULL AND siteswitch_tables.head_version(kind, name) > $1)"""
+_CHANGES_MORE = """SELECT EXISTS (
+    SELECT FROM changed() c
+    LEFT JOIN unnest($1::text[], $2::text[], $3::text[]) w (kind, name, image) USING (kind, name)
+    WHERE w.kind IS NULL OR NOT coalesce(c.image @> w.image::jsonb, c.image IS NULL AND w.image IS NULL))"""
 
 
 async def repair_rows(means: Means, findings: list[Finding]) -> Repaired:
@@ -111,25 +113,33 @@ async def _unplaced(means: Means, findings: Sequence[Finding], _at_peer: bool) -
     )
 
 
-async def keep_rows(site: Site, writer: Writer, rows: Mapping[Revision, Version], *, spare_later: bool = False) -> None:
+async def keep_rows(site: Site, writer: Writer, rows: Mapping[Revision, Version], *, exactly: bool = False) -> None:
     """Writes each stranded row over that version, in one transaction. It does so as an application would, so the
-    constraints and triggers apply. With `spare_later`, it fails if those would delete a write newer than these."""
+    constraints and triggers apply. With `exactly`, it fails unless it changes just these rows, as given."""
     tables, journal = site.stores.tables(), Transactions(site, writer)
     assert tables
     try:
         async with tables.database.session(_WRITE_S + len(rows) * _ROW_S) as connection:
             await transactions.begin(connection)
             for row, over in rows.items():
-                image = None if row.deleted else bytes(msgspec.json.decode(row.data, type=_Data).row).decode()
-                await connection.execute("SELECT siteswitch_tables.rewrite($1, $2, $3, $4)", *row.key, image, over)
-            if spare_later:
-                await connection.execute("SET LOCAL search_path = siteswitch_tables, siteswitch")
-                if await connection.fetchval(_DELETES_ABOVE, max(row.version for row in rows)):
+                await connection.execute(
+                    "SELECT siteswitch_tables.rewrite($1, $2, $3, $4)", *row.key, _image(row), over
+                )
+            if exactly:
+                final = {row.key: (*row.key, _image(row)) for row in sorted(rows, key=lambda row: row.version)}
+                await connection.execute(
+                    "SET CONSTRAINTS ALL IMMEDIATE; SET LOCAL search_path = siteswitch_tables, siteswitch"
+                )
+                if await connection.fetchval(_CHANGES_MORE, *zip(*final.values(), strict=True)):
                     await transactions.roll_back(connection)
-                    raise ConditionFailed("It would also delete a row that has been written since.")
+                    raise ConditionFailed("A cascade or a trigger would change more than that.")
             await transactions.commit(connection, lambda step: step(journal))
     except NotSent as error:
         raise ConditionFailed(str(error)) from error
+
+
+def _image(row: Revision) -> str | None:
+    return None if row.deleted else bytes(msgspec.json.decode(row.data, type=_Data).row).decode()
 
 
 class _Data(msgspec.Struct):

@@ -43,11 +43,20 @@ def _false(history: History, failover: Failover, key_history: KeyHistory, line: 
         if any(read.status == 200 and read.version == version for read in reads):
             return "lost, though the new writer served it"
     # After an incomplete failover, nothing may be left to say whether a put that was in flight was acknowledged.
-    unanswered = not any(call.version == version for call in key_history.acknowledged)
-    in_doubt = line.finding == "maybe_lost" and unanswered and not failover.step.result.get("complete")
+    incomplete = failover.step.result.get("complete") is False
+    in_doubt = line.finding == "maybe_lost" and incomplete and _may_be_a_parcel(history, failover, key_history, version)
     if line.state == "conflict" and not in_doubt and not _may_have_a_rival(history, key_history, version):
         return "a conflict, though nothing was written above it"
     return ""
+
+
+def _may_be_a_parcel(history: History, failover: Failover, key_history: KeyHistory, version: int) -> bool:
+    """Of a put that was small enough to carry, and whose client never learned how it ended."""
+    if any(call.version == version for call in key_history.acknowledged):
+        return False
+    puts = (call for write in key_history.writes.values() for call in write.calls if call.method == "PUT")
+    unanswered = (put for put in puts if not (put.acknowledged or put.refused) and put.start < failover.step.end)
+    return any(map(history.may_be_carried, unanswered))
 
 
 def _may_have_a_rival(history: History, key_history: KeyHistory, version: int) -> bool:
