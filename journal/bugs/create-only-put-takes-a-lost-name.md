@@ -8,6 +8,8 @@
 
 **Fix.** A conditional put of a lost key gets 503, unless it is a resend. See [lost keys](../lost-keys.md).
 
+The first fix looked at the condition that the guard substitutes after an incomplete report, and so let a put with an idempotency key through. It now looks at the client's own.
+
 **Cost.** A conditional put with no body makes one more query.
 
 **Test.** tests/simulation/test_lost_keys.py.

@@ -8,6 +8,8 @@
 
 **Fix.** A shipment that has ended in fewer than two places is bare. A put whose parcel is still on its way when it is answered is, as before, marked neither carried nor bare.
 
+A second independent check found that it still waited for a silent third place. A put is now bare as soon as two places can no longer hold its parcel.
+
 **Cost.** A parcel that reached just one place is no longer used, so that put travels as any bare one does.
 
 **Test.** tests/simulation/test_parcels_in_recovery.py.

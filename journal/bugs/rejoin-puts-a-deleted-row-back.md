@@ -10,7 +10,7 @@
 
 The first fix replayed only the transactions that deleted, and let cascades and triggers run. An independent check showed it deleting rows that an earlier transaction had moved to another parent, applying half of a transfer, and paying a refund twice.
 
-**Still open.** A delete stays a conflict, and its row is served, if a later row refers to it or a trigger would write another row. So does one whose key was inserted again, unless all can be replayed.
+**Still open.** A delete stays a conflict, and its row is served, if a later row refers to it or a trigger would write another row. So does one whose key was inserted again, unless all can be replayed, and any at a writer whose restored database still lacks rows.
 
 **Cost.** A delete that is applied alone lacks the rest of its transaction until those conflicts are settled.
 

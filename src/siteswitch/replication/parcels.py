@@ -25,7 +25,7 @@ from siteswitch.runtime.batcher import runs_of
 from siteswitch.runtime.faults import Fault
 from siteswitch.runtime.tasks import each
 from siteswitch.site import Site
-from siteswitch.stores.carrying import carrying
+from siteswitch.stores.carrying import can_carry, carrying
 from siteswitch.stores.cell import Cell
 
 _ANSWER_S = 3.0
@@ -69,6 +69,10 @@ class _Unpacked:
         revision, body = self._found[item.version]
         offset, length = item.span or (0, len(body))
         return revision if item.store == "rows" else body[offset : offset + length]
+
+
+def carries(site: Site) -> bool:
+    return bool(site.config.carry_bytes) and can_carry(site.stores)
 
 
 def is_in_journal(site: Site, write: Intent) -> bool:

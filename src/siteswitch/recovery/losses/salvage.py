@@ -11,9 +11,8 @@ from msgspec.structs import replace
 from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import Version
-from siteswitch.replication.parcels import keep_stranded, never_safe
+from siteswitch.replication.parcels import carries, keep_stranded, never_safe
 from siteswitch.site import Site
-from siteswitch.stores.carrying import can_carry
 from siteswitch.stores.cell import Cell
 from siteswitch.stores.losses import pages_of_losses
 
@@ -22,7 +21,7 @@ _PAGE = 500
 
 async def salvage(site: Site, cell: Cell, lost: Sequence[Intent]) -> list[Intent]:
     """The cell has recorded these losses, and has none of their rows. Returns the puts whose parcels no keeper has."""
-    if not (site.config.carry_bytes and can_carry(site.stores)):
+    if not carries(site):
         return []
     puts = [intent for intent in lost if not (intent.deleted or is_row(intent.key))]
     kept = await keep_stranded(site, cell, puts)
@@ -31,6 +30,8 @@ async def salvage(site: Site, cell: Cell, lost: Sequence[Intent]) -> list[Intent
 
 async def salvage_at_rejoin(site: Site, cell: Cell, below: Version) -> None:
     """Once the voided writes are listed. A put whose parcel was never safe would have waited for its outcome."""
+    if not carries(site):
+        return
     async for losses in pages_of_losses(cell.rows, _PAGE, below=below, unreleased=True):
         keys = list({loss.intent.key: None for loss in losses})
         held = {row.version for stores in (site.stores, site.peer) for row in await stores.stranded(keys)}

@@ -18,6 +18,7 @@ from siteswitch.protocol.journal import Loss, State
 from siteswitch.protocol.keys import Condition, Key, Revision, Write
 from siteswitch.protocol.requests import replaying
 from siteswitch.protocol.transactions import is_row
+from siteswitch.protocol.trust import Verified
 from siteswitch.protocol.versions import Version
 from siteswitch.recovery.repair.means import repair_writer
 from siteswitch.recovery.repair.rows import keep_rows
@@ -50,7 +51,7 @@ async def apply_deleted_rows(site: Site, state: State) -> None:
     for some in batches(losses, _PAGE) if any(loss.intent.deleted for loss in losses) else ():
         await _gather(site, some, missed)
     rows = missed.unchanged
-    if not (deletes := [row for row in rows if row.deleted]):
+    if not (deletes := [row for row in rows if row.deleted]) or await _lacks_rows(site):
         return
     with repair_writer(site) as writer:
 
@@ -70,6 +71,13 @@ async def apply_deleted_rows(site: Site, state: State) -> None:
         left: Sequence[Revision] = [row for row in deletes if row.version == missed.newest[row.key]]
         while left and len(left) > len(left := await refused_among(left)):
             pass  # A row that others refer to can go only once they have.
+
+
+async def _lacks_rows(site: Site) -> bool:
+    """A restored database takes no transaction until it is whole, for which it may need this very rejoin to end."""
+    record, tables = await site.stores.rows[0].record(), site.stores.tables()
+    is_verified = isinstance(record.state("rows", site.journal.tip.start), Verified)
+    return not is_verified or bool(tables and (await tables.standing()).gaps)
 
 
 async def _lost_rows(site: Site, below: Version) -> list[Loss]:

@@ -21,14 +21,13 @@ from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
 from siteswitch.protocol.salvage import is_salvaged
 from siteswitch.protocol.versions import Version
 from siteswitch.replication.downloads import Downloads
-from siteswitch.replication.parcels import carried_bodies
+from siteswitch.replication.parcels import carried_bodies, carries
 from siteswitch.replication.rendering import render
 from siteswitch.replication.source import stranded_at_peer
 from siteswitch.runtime.batcher import Batcher, runs_of
 from siteswitch.runtime.tasks import Tasks, together
 from siteswitch.site import Site
 from siteswitch.stores.base import Rows, Unreadable
-from siteswitch.stores.carrying import can_carry
 from siteswitch.stores.limited import share_of
 from siteswitch.stores.sharded import Stores
 from siteswitch.stores.wholeness import load_body
@@ -166,7 +165,7 @@ class Means:
     async def _from_a_parcel(self, revision: Revision) -> Payload | None:
         """Nothing is given up while a keeper has it. An early repair follows a report, which has asked them already."""
         stores = self.site.stores
-        if self.early_from is not None or not (self.site.config.carry_bytes and can_carry(stores)):
+        if self.early_from is not None or not carries(self.site):
             return None
         body = await self._parcels[stores.shard_index(revision.key)].submit(intent_of(revision))
         return body if body and revision.body and body.matches(revision.body) else None
