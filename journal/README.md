@@ -172,6 +172,7 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [bursts](bursts.md) | Disasters that meet bursts of resends |
 | [check-of-0.6.0](check-of-0.6.0.md) | The last independent check of the promises |
 | [check-of-operations](check-of-operations.md) | An independent check of restores, hooks and the upgrade to 0.6.1 |
+| [check-of-access](check-of-access.md) | An independent check of roles and adopted tables |
 | [check-as-a-user](check-as-a-user.md) | An independent check as a new user and an operator |
 | [long-checks](long-checks.md) | How far the drills and the earlier bugs' scripts got |
 | [changed-tests-of-0.6.0](changed-tests-of-0.6.0.md) | Which changed tests are as strict, and which are not |
