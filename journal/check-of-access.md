@@ -26,6 +26,7 @@ The tables had forced row security, triggers, generated columns, domains, compos
 
 A later draft mended the last, and three of the six. In the other three the owner may not use a function or a type. `adopt` refuses those,
 and after an upgrade `check` names them, while they still fail.
+The last draft also refused to adopt the sites that differed, and hid the keys. The backup role could still delete a file, and the manual warned of its secret.
 
 In the first draft, a one-row commit to a table with an index on the application's function took 97 ms and 39 kB of WAL, against 52 ms and 2.5 kB without.
 The times are medians of 60, on a busy machine.
