@@ -16,7 +16,7 @@ from siteswitch.gateway import listener
 from siteswitch.gateway.database import ASK_FOR_TLS
 from siteswitch.gateway.sql import wire
 from siteswitch.gateway.sql.inbox import MAX_SQL_BYTES
-from siteswitch.guard import OutcomeUnknown
+from siteswitch.guard import OutcomeUnknown, Unavailable
 
 LOGIN = startup(b"user", b"raw", b"database", b"postgres")
 
@@ -262,3 +262,38 @@ async def test_a_session_ends_once_another_server_answers_at_its_address(gateway
         monkeypatch.setattr(gateway, "server", "its successor")
         raw.send(wire.query(b"SELECT 1"))
         assert errors(await raw.until()) == ["FATAL 57P03"]
+
+
+async def test_a_statement_does_not_wait_for_a_deposed_primary(gateway, monkeypatch):
+    async with await psycopg.AsyncConnection.connect(gateway.url, autocommit=True) as connection:
+        begun = asyncio.Event()
+        connection.add_notice_handler(lambda _: begun.set())
+        waiting = asyncio.create_task(connection.execute("DO $$BEGIN RAISE NOTICE 'a'; PERFORM pg_sleep(20); END$$"))
+        await begun.wait()
+        monkeypatch.setattr(gateway, "server", "its successor")
+        with pytest.raises(psycopg.OperationalError):
+            await waiting
+
+
+async def _is_unsafe():
+    raise Unavailable("An earlier commit is not safe.")
+
+
+@pytest.mark.parametrize("when", ["IMMEDIATE", "DEFERRED"])
+async def test_a_unique_violation_is_told_only_once_earlier_commits_are_safe(gateway, when):
+    async with await psycopg.AsyncConnection.connect(gateway.url, autocommit=True) as connection:
+        await connection.execute(f"CREATE TEMP TABLE paid (n int UNIQUE INITIALLY {when}); INSERT INTO paid VALUES (1)")
+        with pytest.raises(psycopg.errors.UniqueViolation):
+            await connection.execute("INSERT INTO paid VALUES (%s)", [1])
+        gateway.await_earlier = _is_unsafe
+        with pytest.raises(psycopg.errors.CannotConnectNow):
+            await connection.execute("INSERT INTO paid VALUES (%s)", [1])
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K128: a query waits for no earlier commit.")
+async def test_a_row_is_shown_only_once_its_commit_is_safe(gateway):
+    async with await psycopg.AsyncConnection.connect(gateway.url, autocommit=True) as connection:
+        await connection.execute("CREATE TEMP TABLE paid (n int); INSERT INTO paid VALUES (1)")
+        gateway.await_earlier = _is_unsafe
+        with pytest.raises(psycopg.errors.CannotConnectNow):
+            await connection.execute("TABLE paid")

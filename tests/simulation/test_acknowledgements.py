@@ -215,3 +215,29 @@ async def retry_a_put_that_never_committed(world, clients, faults, operator):
 
 def test_the_retry_of_a_put_that_never_committed_is_a_first_try():
     assert holds(retry_a_put_that_never_committed, Layout())
+
+
+async def restart_beneath_a_large_transaction(world, clients, *_):
+    async def hang(_):
+        await asyncio.sleep(20)
+
+    await asyncio.sleep(2)
+    journal, pending = world.services[WEB].transactions, mock.AsyncMock()
+    pending.add.side_effect = hang
+    pending.seal.return_value = False
+
+    async def commit():
+        many = [(KIND, str(number), b"x") for number in range(carrying.SMALL_ROWS + 1)]
+        await asyncio.gather(carrying.carry(pending, many, lambda step: step(journal)), return_exceptions=True)
+
+    committing = asyncio.ensure_future(world.ask(WEB, commit(), 60))
+    await until(lambda: pending.add.called)
+    world.storage.sites["east"].rows[0].restart()
+    await asyncio.sleep(3)
+    put = await clients.write(clients.new_put(PAGE), "east")
+    await committing
+    return put.outcome == "acknowledged"
+
+
+def test_a_transaction_with_no_place_does_not_keep_a_new_primary_out():
+    assert holds(restart_beneath_a_large_transaction, Layout())

@@ -135,11 +135,22 @@ def _conclude(request: HttpRequest, whole: RequestTransaction, response: HttpRes
             response = exception.response_for_exception(request, failure)
         error = error or _objection(whole, response.status_code, ended=True)
     whole.roll_back()
+    error = error or _doubt(whole, response.status_code)
     if error or (response.status_code >= 400 and (whole.raised or whole.rolled_back or whole.view_raised)):
         error = _take_back(whole, entries=bool(error or whole.raised or whole.undid_writes)) or error
     if error and _says(answer := _answer(request, error, whole.outcome)) != _says(response):
         response = answer
     return _instead(first, response)
+
+
+def _doubt(whole: RequestTransaction, status: int) -> GuardError | None:
+    """A request that was meant to write, and did not, may have found its work done by a commit that is not safe yet."""
+    if not (whole.is_safe or whole.outcome.took_effect or whole.outcome.files) and status < 500 and current().sources:
+        try:
+            guard().run(lambda opened: opened.transactions.await_earlier())
+        except GuardError as error:
+            return error
+    return None
 
 
 def _instead(first: HttpResponseBase, response: HttpResponseBase) -> HttpResponseBase:

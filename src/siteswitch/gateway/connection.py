@@ -53,7 +53,8 @@ class Connection:
     def __init__(self, host: Callable[[End], Host]) -> None:
         """`host` is given the end that it is to connect to the server."""
         self.server = End(lambda data: self.session.from_server(data), lambda: self.session.lose_server(), self.act)
-        self.session: Session = Session(host(self.server))
+        self._host = host(self.server)
+        self.session: Session = Session(self._host)
         self.client = End(self.session.from_client, self.session.lose_client, self.act)
         self.ended: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._errand: asyncio.Task[None] | None = None
@@ -78,6 +79,11 @@ class Connection:
             return
         client.pause(server.is_full or client.is_full or channel.inbox.is_full)
         server.pause(client.is_full and not channel.committing)
+
+    def leave_if_deposed(self) -> None:
+        """A server that was replaced for its silence may never send what it owes."""
+        if self.server.transport and self.session.channel.backend.due and self._host.is_deposed():
+            self.server.transport.abort()
 
     def hang_up(self) -> None:
         if self.client.transport:

@@ -9,7 +9,7 @@ from siteswitch.gateway import database
 from siteswitch.gateway.connection import End
 from siteswitch.gateway.listener import Listener
 from siteswitch.gateway.sql.channel import outside
-from siteswitch.guard import Guard, GuardError, Unavailable, transactions
+from siteswitch.guard import Guard, GuardError, Unavailable, WrongSite, transactions
 from siteswitch.guard.counting import counted
 from siteswitch.stores.postgres.database import Database
 
@@ -55,6 +55,16 @@ class Guarded:
     def _is_at_the_primary(self) -> bool:
         """A deposed primary still answers, and its successor may have the same address."""
         return self._url == self._primary.url and self._checked == self._guard.server
+
+    def is_deposed(self) -> bool:
+        return bool(self._checked) and not self._is_at_the_primary()
+
+    async def await_earlier(self) -> None:
+        if not self.drafts:
+            try:
+                await self._guard.transactions.await_earlier()
+            except WrongSite:  # A standby has only safe commits, but a site that has lost a failover has others.
+                await self.expect_read()
 
     def may_read(self) -> bool:
         return self._guard.may_read() and self._is_at_the_primary()

@@ -17,6 +17,7 @@ from siteswitch.gateway.sql.login import CANCEL_CODE
 from siteswitch.gateway.sql.wire import Fatal
 from siteswitch.guard.guard import CLOSING_S
 from siteswitch.runtime.keepalive import keep_alive
+from siteswitch.runtime.retry import repeat
 from siteswitch.runtime.tasks import Tasks
 
 log = logging.getLogger(__name__)
@@ -24,6 +25,7 @@ log = logging.getLogger(__name__)
 _ASK_FOR_GSSAPI = struct.pack("!ihh", 8, 1234, 5680)
 _LOGIN_S = 30.0
 _STOPPING_S = 5.0
+_LOOK_S = 0.5
 
 
 class Listener:
@@ -36,6 +38,11 @@ class Listener:
         self._tasks = Tasks()
         listening.setblocking(False)
         self._accepting = self._tasks.spawn(self._accept())
+        self._tasks.spawn(repeat("leaving a deposed primary", self._leave_deposed, _LOOK_S))
+
+    async def _leave_deposed(self) -> None:
+        for connection in self.connections:
+            connection.leave_if_deposed()
 
     def is_committing(self, cancel_key: bytes) -> bool:
         sessions = (connection.session for connection in self.connections)

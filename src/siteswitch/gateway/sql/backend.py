@@ -34,6 +34,8 @@ _LAST_REPLIES = {
     wire.CALL: b"Z",
 }
 _FLUSH = wire.message(wire.FLUSH)
+_CONFLICTS_WITH_ROWS = (b"23001", b"23503", b"23505", b"23P01")
+"""The violations of foreign keys, and of unique and exclusion constraints."""
 _SUCCESSES = b"Cs"
 """CommandComplete and PortalSuspended."""
 _CUT_SHORT = wire.Fatal("08007", "The session ended after a commit, and before its answer was complete.").reply
@@ -54,6 +56,8 @@ class Backend:
         """Of the last CommandComplete. A portal that is suspended counts as a FETCH."""
         self.failed = False
         """There has been an error since the client was last told that the session is ready."""
+        self.shows_rows = False
+        """An error tells of other transactions' rows. Nothing is released until those are safe."""
         self.farewell = b""
         """The error with which the server has ended the connection."""
         self.completion = b""
@@ -109,6 +113,8 @@ class Backend:
                 return
 
     def release(self) -> None:
+        if self.shows_rows:
+            return
         self.to_client += self._held
         self._held, self._held_bytes = [], 0
 
@@ -215,6 +221,7 @@ class Backend:
 
     def _fail(self, reply: bytes, sink: Sink) -> None:
         self.failed, self.aborted, self.copying = True, True, False
+        self.shows_rows |= wire.fields(reply).get(b"C") in _CONFLICTS_WITH_ROWS
         if isinstance(sink, list):
             sink.append(reply)
         else:

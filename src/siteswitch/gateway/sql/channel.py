@@ -12,6 +12,7 @@ from siteswitch.gateway.sql import wire
 from siteswitch.gateway.sql.backend import Backend
 from siteswitch.gateway.sql.inbox import LOGGED_IN, Inbox
 from siteswitch.gateway.sql.wire import Fatal
+from siteswitch.guard.errors import Unavailable
 
 T = TypeVar("T")
 Errand = Callable[[], Awaitable[Any]]
@@ -28,7 +29,8 @@ async def outside(errand: Callable[[], Awaitable[T]]) -> T:
 
 
 class Channel:
-    def __init__(self) -> None:
+    def __init__(self, await_earlier: Errand) -> None:
+        self._await_earlier = await_earlier
         self.inbox, self.backend = Inbox(), Backend()
         self.client_gone = self.server_gone = self.stopping = False
         self.committing = False
@@ -46,7 +48,7 @@ class Channel:
         while not (request := self.inbox.take(limits)):
             if self.stopping:
                 raise Fatal("57P01", "The gateway is stopping.")
-            await self.more()
+            await (self.replies() if self.backend.shows_rows else self.more())
         if request[0] == wire.TERMINATE:
             raise ConnectionError
         return request
@@ -67,6 +69,13 @@ class Channel:
                 await self._copy(request)
             else:
                 await self.more()
+        if backend.shows_rows:
+            try:
+                await outside(self._await_earlier)
+            except Unavailable as error:
+                raise Fatal("57P03", str(error)) from error
+            backend.shows_rows = False
+            backend.release()
 
     async def _copy(self, request: bytes) -> None:
         """libpq sends a Sync before it knows of the COPY. The server ignores that, so it must not pass for a commit."""

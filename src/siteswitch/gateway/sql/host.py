@@ -27,6 +27,12 @@ class Host(Protocol):
     async def expect_read(self) -> None:
         """Raises `Unavailable` if this session's server is not to be believed."""
 
+    def is_deposed(self) -> bool:
+        """Whether another server is known to have taken over from this session's."""
+
+    async def await_earlier(self) -> None:
+        """Wait until no failover can undo a commit that the session has seen. Raises `Unavailable`."""
+
     def writable(self) -> bool: ...
 
     async def await_opening(self) -> None:

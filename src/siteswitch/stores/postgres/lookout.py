@@ -37,11 +37,19 @@ class Lookout:
         self._primary = ""
         self.deposed = ""
         """The node that was last replaced. It may wake, and call itself the primary for a moment."""
-        self._timeline = self._takeovers = 0
+        self._timelines: dict[str, int] = {}
+        self._takeovers = 0
         self._overdue: dict[object, float] = {}
         """Since when each caller has been so, the latest last."""
         self._watches: dict[str, asyncio.Task[None]] = {}
         self._changed = Signal()
+
+    async def is_behind(self, url: str, connection: asyncpg.Connection) -> bool:
+        """For a node that calls itself the primary: whether it is on an earlier timeline than the one followed."""
+        if len(self._urls) < 2 or url == self._primary:
+            return False
+        self._timelines[url] = await connection.fetchval(_TIMELINE) or 0
+        return self._timelines[url] < self._timelines.get(self._primary, 0)
 
     def connected(self, url: str) -> None:
         """That node has just accepted a connection as the primary."""
@@ -82,8 +90,8 @@ class Lookout:
         try:
             while await self._changed.until(lambda: self._overdue, _LINGER_S) and url != self._primary:
                 timeline = await asyncio.wait_for(connection.fetchval(_TIMELINE), _ANSWER_S)
-                if timeline and url != self._primary and (url != self.deposed or timeline >= self._timeline):
-                    self._timeline = timeline
+                if timeline and url != self._primary and timeline >= self._timelines.get(self._primary, 0):
+                    self._timelines[url] = timeline
                     self._follow(url)
                 waited_s = clock.now() - next(reversed(self._overdue.values()), math.inf)
                 await asyncio.sleep(min(max(waited_s / 20, _OFTEN_S), _SELDOM_S))
