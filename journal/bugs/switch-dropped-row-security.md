@@ -6,7 +6,7 @@
 
 **Cause.** A table's definition left out row security, policies and grants.
 
-**Fix.** The sites' definitions are compared with all three.
+**Fix.** The sites' definitions are compared with all three. An independent check of that fix added the functions that a policy calls, and the owner whom row security spares. Roles' attributes and memberships are not compared.
 
 **Cost.** The sites must grant the same rights on an adopted table, to roles of the same names.
 

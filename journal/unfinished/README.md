@@ -3,10 +3,6 @@
 
 ## Untried designs
 
-- K153: use a user type's I/O functions, never its casts. Place tables that reach the owner's code as the owner, in a security-restricted
-  operation (REFRESH of a transient materialized view). Also: `rewrite`, `is_same_value`, and constants folded in index expressions.
-- K162: the harness grants itself what it lacks, as a member of the owner.
-- K172, K173: carry the writer's settings in the revision, and refuse at the writer a value that does not read back.
 - K130: the guard takes `first_try`. The S3 gateway has yet to pass it botocore's attempt number.
 
 ## What the fixes so far leave of their kinds

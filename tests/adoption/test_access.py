@@ -23,10 +23,12 @@ SCHEMA = f"""
     INSERT INTO app_users VALUES ('hidden token', 'hidden password', 0);
     GRANT UPDATE (visits) ON app_users TO clerk;
     ALTER TABLE app_users ENABLE ROW LEVEL SECURITY; CREATE POLICY clerks ON app_users TO clerk USING (true);
+    CREATE FUNCTION enough() RETURNS int RETURN 5;
     CREATE TABLE app_posts (id int PRIMARY KEY)"""
 OURS = "::regnamespace::text LIKE 'siteswitch%'"
 FOR_ANYONE = {"challenge", "hand_over", "began_in_time", "vet_commit", "note_changes", "head_version", "capture"}
 FOR_ANYONE |= {"prepare_round", "queue_first", "has_tried", "expect_no_row_locks", "note_drafted_tables"}
+FOR_ANYONE |= {"offer_settings"}
 FOR_OWNERS = {
     *("keep_drafts", "take_heads", "take_writers_rows", "latest_note", "other_changes", "used_tables", "written_since")
 }
@@ -180,10 +182,11 @@ async def test_a_proof_serves_one_purpose_in_one_transaction(app):
             await connection.execute("ROLLBACK")
 
 
-async def test_a_table_of_ones_own_cannot_pass_for_an_adopted_one(app):
-    borrowed = """CREATE TEMP TABLE app_users (token text PRIMARY KEY);
+@pytest.mark.parametrize("name", ["app_users", "pg_temp.app_users"])
+async def test_a_table_of_ones_own_cannot_pass_for_an_adopted_one(app, name):
+    borrowed = f"""CREATE TEMP TABLE app_users (token text PRIMARY KEY);
                   CREATE TRIGGER t AFTER INSERT ON app_users REFERENCING NEW TABLE new_rows
-                  EXECUTE FUNCTION siteswitch_tables.capture('table:app_users', 't');
+                  EXECUTE FUNCTION siteswitch_tables.capture('table:{name}', 't');
                   INSERT INTO app_users VALUES ('hidden token')"""
     with pytest.raises(asyncpg.InsufficientPrivilegeError, match="triggers of another table"):
         await write(app, borrowed, "guest")
@@ -192,7 +195,8 @@ async def test_a_table_of_ones_own_cannot_pass_for_an_adopted_one(app):
 @pytest.mark.parametrize(
     ("change", "named"),
     [
-        ("CREATE POLICY few ON app_users TO guest USING (visits > 5)", "policy"),
+        ("CREATE POLICY few ON app_users TO guest USING (visits > enough())", "policy"),
+        ("CREATE OR REPLACE FUNCTION enough() RETURNS int RETURN 6", "policy"),
         ("GRANT SELECT ON app_posts TO guest", "grant"),
     ],
 )
@@ -223,3 +227,168 @@ async def test_a_subscription_does_not_write_past_the_fence(app):
     assert await app.until(lambda: app.rows(app.writer, ended)) == [("refused",)]
     assert "fed by a subscription" in str(await asyncio.to_thread(app.adopt))
     await app.sql(app.writer, "DROP SUBSCRIPTION feed")
+
+
+OWNERS_CODE = """
+    CREATE TABLE app_others (id int PRIMARY KEY); INSERT INTO app_others VALUES (1);
+    ALTER TABLE app_others OWNER TO harness;
+    SET ROLE shop;
+    CREATE FUNCTION mine(value int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$
+    BEGIN
+        IF current_user <> 'shop' THEN RAISE 'it ran as %', current_user; END IF;
+        RETURN value;
+    END $$;
+    CREATE FUNCTION is_confined() RETURNS boolean LANGUAGE plpgsql AS $$
+    DECLARE step text;
+    BEGIN
+        FOREACH step IN ARRAY '{RESET ROLE, PREPARE p AS SELECT, DECLARE c CURSOR WITH HOLD FOR SELECT}'::text[] LOOP
+            CONTINUE WHEN session_user <> 'harness';
+            BEGIN EXECUTE step; RETURN false; EXCEPTION WHEN insufficient_privilege THEN END;
+        END LOOP;
+        RETURN siteswitch_tables.head_version('table:app_others', '1') IS NULL;
+    END $$;
+    CREATE TYPE state AS ENUM ('new', 'old');
+    CREATE FUNCTION label(state) RETURNS text RETURN mine(1) || ' label';
+    CREATE FUNCTION unlabel(text) RETURNS state RETURN (enum_range(NULL::state))[mine(2)];
+    CREATE CAST (state AS text) WITH FUNCTION label; CREATE CAST (text AS state) WITH FUNCTION unlabel;
+    CREATE DOMAIN amount AS numeric CHECK (mine(1) = 1);
+    CREATE TYPE pair AS (a int, b int);
+    CREATE TABLE app_cast (id int PRIMARY KEY, state state DEFAULT 'new', pair pair DEFAULT '(,)', states state[]);
+    CREATE TABLE app_check (id int PRIMARY KEY CHECK (mine(id) > 0 AND is_confined()));
+    CREATE TABLE app_domain (id int PRIMARY KEY, amounts amount[] DEFAULT '{1}', price numeric DEFAULT 1.5);
+    CREATE TABLE app_generated (id int PRIMARY KEY, copy int GENERATED ALWAYS AS (mine(id)) STORED);
+    CREATE FUNCTION long_text() RETURNS text
+    RETURN (SELECT string_agg(md5(n::text), '') FROM generate_series(1, 999) n);
+    CREATE TABLE app_index (id int PRIMARY KEY REFERENCES app_check, n int GENERATED ALWAYS AS IDENTITY,
+                            body text DEFAULT long_text());
+    CREATE INDEX ON app_index ((id + mine(1)));
+    ALTER TABLE app_index ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+    CREATE POLICY own ON app_index USING (session_user <> 'harness');
+    CREATE TABLE app_statistics (id int PRIMARY KEY REFERENCES app_check INITIALLY DEFERRED);
+    CREATE STATISTICS ON (id + mine(1)) FROM app_statistics;
+    CREATE FUNCTION fire() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM mine(1); RETURN NEW; END';
+    CREATE TRIGGER fire BEFORE INSERT ON app_cast FOR EACH ROW EXECUTE FUNCTION fire();"""
+WITH_CODE = ("app_cast", "app_check", "app_domain", "app_generated", "app_index", "app_statistics")
+
+
+def insert_everywhere(number):
+    return "".join(f"INSERT INTO {table} (id) VALUES ({number});" for table in WITH_CODE)
+
+
+async def owners_rows(app, tables):
+    """Once both sites have the same."""
+
+    async def at(site):
+        async with session(app, "shop", site) as connection:
+            query = " UNION ALL ".join(f"SELECT t::text FROM {table} t" for table in tables)
+            return sorted(row for (row,) in await connection.fetch(query))
+
+    async def same():
+        assert await app.rows(app.standby, "SELECT problem FROM siteswitch_tables.unplaced") == []
+        return await at(app.standby) == rows
+
+    rows = await at(app.writer)
+    await app.until(same)
+    return rows
+
+
+async def test_a_first_copy_runs_the_owners_code_only_as_the_owner(app):
+    await app.everywhere(OWNERS_CODE + insert_everywhere(1))
+    app.must("adopt", "--overwrite-standby")
+    assert '(1,new,"(,)",)' in await owners_rows(app, WITH_CODE)
+
+
+@pytest.mark.usefixtures("_either_harness")
+async def test_commits_placing_and_audits_run_the_owners_code_only_as_the_owner(app):
+    await write(app, insert_everywhere(2))
+    assert len(await owners_rows(app, WITH_CODE)) == 2 * len(WITH_CODE)
+    app.must("audit")
+    await write(app, "".join(f"DELETE FROM {table} WHERE id = 2;" for table in reversed(WITH_CODE)))
+    assert len(await owners_rows(app, WITH_CODE)) == len(WITH_CODE)
+
+
+async def test_the_owners_code_leaves_no_setting_behind_for_the_harness(app):
+    meddling = """CREATE OR REPLACE FUNCTION mine(value int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS
+                  $$BEGIN PERFORM set_config('search_path', 'meddled, public', false); RETURN value; END$$"""
+    async with app.guard() as opened, session(app, "shop") as connection:
+        await connection.execute(f"BEGIN; UPDATE app_index SET body = ''; {meddling}")
+        proofs = await opened.transactions.proofs(await connection.fetchval("SELECT siteswitch_tables.challenge()"))
+        assert await connection.fetch("SELECT siteswitch_tables.rows_to_carry(9, 999, $1)", proofs.of("read"))
+        assert "meddled" not in await connection.fetchval("SHOW search_path")
+
+
+async def test_a_kept_row_fires_the_owners_triggers_as_the_owner(app):
+    shard = app.lab.config().places[app.writer].rows[0]
+    connection = await asyncpg.connect(shard.primary, password=shard.password.reveal())
+    keep = """SELECT siteswitch_tables.rewrite_all($1, $2, $3, $4)"""
+    child_first = ("app_statistics", *WITH_CODE[:-1])
+    rows = [(f"table:{table}", "3", b'{"row": {"id": "3"}}', 0) for table in child_first]
+    async with app.guard() as opened, opened.transaction(connection):
+        await connection.execute(keep, *zip(*rows, strict=True))
+    await connection.close()
+    assert len(await owners_rows(app, WITH_CODE)) == 2 * len(WITH_CODE)
+
+
+async def test_a_change_of_type_runs_the_owners_code_only_as_the_owner(app):
+    for site in SITES:
+        async with session(app, "shop", site) as connection:
+            await connection.execute("ALTER TABLE app_domain ALTER price TYPE amount USING price * 1.0")
+    app.must("adopt")
+    assert "(1,{1},1.50)" in await owners_rows(app, ["app_domain"])
+
+
+async def test_an_owner_may_revoke_its_own_rights(app):
+    await app.everywhere(f"ALTER ROLE {HARNESS} NOSUPERUSER; REVOKE UPDATE, DELETE ON app_posts FROM shop")
+    await write(app, "INSERT INTO app_posts VALUES (1)")
+    assert await owners_rows(app, ["app_posts"]) == ["(1)"]
+    app.switch()
+
+
+async def test_rows_are_placed_under_the_settings_that_they_were_written_under(app):
+    await app.everywhere(
+        """SET ROLE shop;
+           CREATE TABLE app_visits (day date PRIMARY KEY, at timestamp DEFAULT now() CHECK (at <= now()),
+               CHECK (current_setting('app.tenant') = 'ours'), CHECK (length(app_visits::text) < 99));
+           CREATE TABLE app_files (body bytea PRIMARY KEY, n int, digest text GENERATED ALWAYS
+               AS (body::text COLLATE "POSIX") STORED);
+           CREATE TABLE app_documents (id int PRIMARY KEY, body xml, parts xml[])"""
+    )
+    await app.sql(app.writer, "SET bytea_output = escape; INSERT INTO app_files VALUES ('a')")
+    app.must("adopt")
+    settings = "SET timezone = 'Asia/Tokyo'; SET datestyle = German; SET app.tenant = ours; SET bytea_output = escape"
+    await write(app, f"{settings}; INSERT INTO app_visits VALUES ('2020-01-02'); INSERT INTO app_files VALUES ('b')")
+    await write(app, "UPDATE app_files SET n = 1 WHERE body = 'b'; INSERT INTO app_files VALUES ('c')")
+    assert len(await owners_rows(app, ["app_visits", "app_files"])) == 4
+    assert await app.rows(app.standby, "SELECT digest FROM app_files ORDER BY body") == [("a",), ("b",), (r"\x63",)]
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "INSERT INTO app_documents VALUES (1, xmlelement(name note, chr(11)))",
+        "INSERT INTO app_documents VALUES (1, NULL, ARRAY[xmlelement(name note, chr(11))])",
+        "SET app.tenant = ours; SET TIME ZONE 14; INSERT INTO app_visits VALUES ('2020-01-03'); RESET timezone",
+    ],
+)
+async def test_a_row_that_the_standby_could_not_store_is_refused(app, sql):
+    with pytest.raises(asyncpg.DataError, match="the other site could not store it"):
+        await write(app, sql)
+    await write(app, "DELETE FROM app_documents; INSERT INTO app_documents VALUES (2, '<a/>')")
+    assert await owners_rows(app, ["app_documents"]) == ["(2,<a/>,)"]
+
+
+@pytest.mark.parametrize("lock", [-1, -20, -24])
+async def test_a_user_who_takes_one_of_the_harnesss_locks_is_ended(app, lock):
+    async with session(app, "guest", app.standby if lock == -20 else app.writer) as guest, asyncio.timeout(60):
+        await guest.execute("SELECT pg_advisory_lock(21335, $1)", lock)
+        await app.until(lambda: write(app, f"UPDATE app_documents SET id = {lock}"))
+        assert await owners_rows(app, ["app_documents"]) == [f"({lock},<a/>,)"]
+        assert guest.is_closed()
+
+
+async def test_a_table_whose_owner_may_not_run_its_checks_is_not_adopted(app):
+    await app.everywhere(
+        """CREATE FUNCTION closed(int) RETURNS boolean RETURN true; REVOKE EXECUTE ON FUNCTION closed FROM PUBLIC;
+           CREATE TABLE app_closed (id int PRIMARY KEY CHECK (closed(id))); ALTER TABLE app_closed OWNER TO shop"""
+    )
+    assert "its owner may not use" in str(app.must("adopt", outcome="refused"))

@@ -24,6 +24,9 @@ log = logging.getLogger(__name__)
 
 def duties(site: Site) -> Iterator[tuple[str, Callable[[], Awaitable[None]], float]]:
     """Each has a name, its work and the pause between rounds."""
+    for number, shard in enumerate(site.stores.rows):
+        if tables := getattr(shard, "tables", None):
+            yield f"watching the locks of shard {number}", partial(_end_intruders, tables), 1
     if tables := site.stores.tables():
         yield "marking the standby's tables", partial(_mark_standby, site, tables), 0.2
         yield "watching the tables' definitions", partial(_watch, site, tables), 0.5
@@ -33,6 +36,11 @@ def duties(site: Site) -> Iterator[tuple[str, Callable[[], Awaitable[None]], flo
         yield "following the other site's buckets", partial(_follow_buckets, site), 3
         yield "finishing the changes of files", partial(_finish_file_changes, site, tables), 1
         yield "discarding staged files", partial(_discard_abandoned, site, tables), 1
+
+
+async def _end_intruders(tables: Tables) -> None:
+    for user in await tables.end_intruders():
+        log.warning("ended a session of the user %r, which held one of the harness's advisory locks", user)
 
 
 async def _mark_standby(site: Site, tables: Tables) -> None:

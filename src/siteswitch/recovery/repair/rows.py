@@ -121,10 +121,8 @@ async def keep_rows(site: Site, writer: Writer, rows: Mapping[Revision, Version]
     try:
         async with tables.database.session(_WRITE_S + len(rows) * _ROW_S) as connection:
             await transactions.begin(connection)
-            for row, over in rows.items():
-                await connection.execute(
-                    "SELECT siteswitch_tables.rewrite($1, $2, $3, $4)", *row.key, _image(row), over
-                )
+            kept = [(*row.key, b"" if row.deleted else row.data, over) for row, over in rows.items()]
+            await connection.execute("SELECT siteswitch_tables.rewrite_all($1, $2, $3, $4)", *zip(*kept, strict=True))
             if exactly:
                 final = {row.key: (*row.key, _image(row)) for row in sorted(rows, key=lambda row: row.version)}
                 await connection.execute(

@@ -32,6 +32,8 @@ _SCHEMA = "siteswitch_tables"
 _SCRIPTS = (
     "tables",
     "access",
+    "confining",
+    "reproducing",
     "sequences",
     "watching",
     "capture",
@@ -50,7 +52,7 @@ _SETTINGS = """
     SET TimeZone = UTC SET DateStyle = 'ISO, YMD' SET IntervalStyle = postgres SET extra_float_digits = 1
     SET bytea_output = hex SET lc_monetary = 'C' SET search_path = siteswitch_tables, siteswitch, pg_temp
     SET quote_all_identifiers = off SET array_nulls = on SET xmloption = content SET standard_conforming_strings = on
-    SET transform_null_equals = off SET row_security = off
+    SET transform_null_equals = off SET row_security = off SET constraint_exclusion = off
     SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off
     SET enable_hashjoin = off SET enable_mergejoin = off SET jit = off"""
 _HELD, _DUE, _RELEASED = "generation of adoptions", "generation of adoptions that is due", "released "
@@ -182,6 +184,9 @@ class Tables:
                   UNION SELECT format('`GRANT %s TO %I`', relowner::regrole, current_user)
                   FROM pg_class WHERE oid = ANY ($1) AND NOT pg_has_role(relowner, 'USAGE')"""
         return [row[0] for row in await self.database.fetch(sql, oids)]
+
+    async def end_intruders(self) -> list[str]:
+        return [user for (user,) in await self.database.fetch(script("intruders"))]
 
     async def guard_secrets(self) -> dict[str, str]:
         return {name: secret for name, secret in await self.database.fetch(f"TABLE {_SCHEMA}.guard_secret")}  # noqa: C416
@@ -484,8 +489,20 @@ class Tables:
         await self.database.fetch(sql, kind, timeout_s=6 * TIMEOUT_S)
 
     async def has_rows(self, oid: int) -> bool:
-        name = await self.database.value("SELECT $1::oid::regclass::text", oid)
-        return bool(await self.database.value(f"SELECT EXISTS (TABLE {name})"))
+        """COPY makes no plan, and so runs none of the owner's code. See sql/adopted/confining.sql."""
+
+        async def stop(_rows: bytes) -> None:
+            raise StopAsyncIteration
+
+        parts = """SELECT nspname, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+                   WHERE relkind = 'r' AND (c.oid = $1 OR c.oid IN (SELECT relid FROM pg_partition_tree($1)))"""
+        async with self._apart() as database, database.session(TIMEOUT_S) as connection:
+            try:
+                for schema, name in await connection.fetch(parts, oid):
+                    await connection.copy_from_table(name, schema_name=schema, output=stop)
+            except StopAsyncIteration:
+                return True
+        return False
 
     async def orphans(self, kind: str) -> dict[str, int]:
         """For each foreign key, how many rows refer to nothing."""

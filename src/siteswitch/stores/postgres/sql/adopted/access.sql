@@ -22,12 +22,19 @@ BEGIN
     END IF;
 END $$;
 
+-- Confined code acts for its owner, in whichever session it runs.
+CREATE FUNCTION caller() RETURNS name LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN coalesce((SELECT pg_get_userbyid(kind::oid) FROM pending WHERE xid = pg_current_xact_id_if_assigned() AND what = 'confined'
+                     ORDER BY name::integer DESC LIMIT 1), session_user);
+END $$;
+
 -- For the steps of a migration. Whoever owns a table can hold up its rows anyway.
 CREATE FUNCTION expect_owner() RETURNS void LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    IF NOT pg_has_role(session_user, current_user, 'MEMBER') AND NOT EXISTS (
+    IF NOT pg_has_role(caller(), current_user, 'MEMBER') AND NOT EXISTS (
         SELECT FROM pg_trigger JOIN pg_class c ON c.oid = tgrelid
-        WHERE tgfoid = 'siteswitch_tables.capture'::regproc AND pg_has_role(session_user, relowner, 'MEMBER')
+        WHERE tgfoid = 'siteswitch_tables.capture'::regproc AND pg_has_role(caller(), relowner, 'MEMBER')
           AND EXISTS (SELECT FROM adopted WHERE relation = c.oid OR kind = kind_by_name(c.oid)))
     THEN
         RAISE insufficient_privilege USING MESSAGE = 'siteswitch takes a migration only from the owner of an adopted table';
@@ -39,12 +46,12 @@ CREATE FUNCTION kind_by_name(of regclass) RETURNS text LANGUAGE sql STABLE AS $$
     FROM pg_identify_object_as_address('pg_catalog.pg_class'::regclass, of, 0)
 $$;
 
--- Whether the session's user can select each of the table's rows, or give itself that right.
+-- Whether the caller can select each of the table's rows, or give itself that right.
 CREATE FUNCTION sees_every_row(of_kind text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    RETURN pg_has_role(session_user, current_user, 'MEMBER') OR EXISTS (
+    RETURN pg_has_role(caller(), current_user, 'MEMBER') OR EXISTS (
         SELECT FROM pg_class WHERE oid = (SELECT relation FROM adopted WHERE kind = of_kind)
-        AND (pg_has_role(session_user, relowner, 'MEMBER')
-             OR NOT relrowsecurity AND has_table_privilege(session_user, oid, 'SELECT')
-                AND has_schema_privilege(session_user, relnamespace, 'USAGE')));
+        AND (pg_has_role(caller(), relowner, 'MEMBER')
+             OR NOT relrowsecurity AND has_table_privilege(caller(), oid, 'SELECT')
+                AND has_schema_privilege(caller(), relnamespace, 'USAGE')));
 END $$;

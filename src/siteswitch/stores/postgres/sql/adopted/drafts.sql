@@ -49,7 +49,7 @@ BEGIN
             UPDATE drafted SET dropped = dropped || c.old_name, ambiguous = ambiguous OR c.new_name IS NOT NULL WHERE relation = of;
         ELSE
             UPDATE drafted SET ambiguous = true WHERE relation = of AND (c.computed OR c.new_name = ANY (dropped));
-            EXECUTE format('SELECT %s FROM %s t LIMIT 1', image_sql(of), of) INTO image;
+            SELECT r.image INTO image FROM read_table(format('SELECT NULL::text, %s FROM ', image_sql(of)), of, ' t LIMIT 1') r;
             UPDATE drafted SET initials = initials || jsonb_build_object(c.number, image->c.new_name)
             WHERE relation = of AND image IS NOT NULL AND (c.uniform OR NOT c.computed);
         END IF;
@@ -76,18 +76,16 @@ BEGIN
     PERFORM pg_advisory_xact_lock(21335, -20);
     FOR d IN SELECT t.*, kind FROM drafted t JOIN pg_class c ON c.oid = relation LEFT JOIN adopted USING (relation) LOOP
         IF d.relation::oid = ANY (unadopted) THEN
-            EXECUTE format('SELECT EXISTS (TABLE %s)', d.relation) INTO has_rows;
+            has_rows := holds_rows(d.relation);
             INSERT INTO adopted SELECT kind_by_name(d.relation), NULL, false, false, 0
             WHERE has_rows OR at_the_writer <> '{}' ON CONFLICT DO NOTHING;
         ELSIF d.ambiguous AND d.kind = ANY (at_the_writer) THEN
             UPDATE adopted SET whole = false WHERE kind = d.kind;
         ELSIF (SELECT enforced AND whole AND copied FROM adopted WHERE kind = d.kind) THEN
             UPDATE drafted SET filled = false, ambiguous = false WHERE relation = d.relation;
-            EXECUTE format($sql$
-                INSERT INTO unplaced SELECT $1, name, 'a migration has changed it here', 'draft'
-                FROM (SELECT %s AS name, %s AS image FROM %s t OFFSET 0) r WHERE image <> $2 || head_image($1, name)
-                ON CONFLICT DO NOTHING$sql$, (key_sql(d.relation)).naming, image_sql(d.relation), d.relation)
-            USING d.kind, initial_values(d.relation);
+            INSERT INTO unplaced SELECT d.kind, name, 'a migration has changed it here', 'draft'
+            FROM all_rows(d.relation) WHERE image <> (SELECT initial_values(d.relation)) || head_image(d.kind, name)
+            ON CONFLICT DO NOTHING;
         END IF;
     END LOOP;
 END $$;

@@ -44,16 +44,9 @@ BEGIN
         FROM pg_class WHERE oid = of);
 END $$;
 
-CREATE FUNCTION run_on(of regclass, statement text, names text[], images jsonb[]) RETURNS void LANGUAGE plpgsql
-SET search_path = siteswitch_tables, pg_temp AS $$
-BEGIN
-    PERFORM set_config('search_path', search_path_of(of), true);
-    EXECUTE statement USING names, images;
-END $$;
-
 -- A column that a revision lacks keeps its value. In a new row it gets what the table's rows got when it was added, or
 -- else its default, which a migration may have dropped at once.
-CREATE FUNCTION put_rows(of regclass, names text[], images jsonb[]) RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION put_rows(of regclass, names text[], images jsonb[], settings jsonb[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     matching text := (key_sql(of)).matching;
     renumbered text := (
@@ -63,32 +56,31 @@ DECLARE
 BEGIN
     -- An identity column cannot be updated, so a row that was deleted and inserted again gets the same treatment here.
     IF renumbered IS NOT NULL THEN
-        EXECUTE format('DELETE FROM %s t USING unnest($1, $2) s (name, image) WHERE %s AND (%s)', of, matching, renumbered)
-        USING names, images;
+        PERFORM change_table('DELETE FROM ', of, format(
+            ' t USING unnest($1, $2) s (name, image) WHERE %s AND (%s)', matching, renumbered), names, images);
     END IF;
     FOR part IN
-        SELECT shape, array_agg(name) AS names, array_agg(image) AS images
-        FROM unnest(names, images) r (name, image),
+        SELECT shape, written_under, array_agg(name) AS names, array_agg(image) AS images
+        FROM unnest(names, images, settings) r (name, image, written_under),
              LATERAL (SELECT CASE WHEN image IS NOT NULL THEN ARRAY(SELECT jsonb_object_keys(image)) END) k (shape)
-        GROUP BY shape ORDER BY shape NULLS FIRST
+        GROUP BY shape, written_under ORDER BY shape NULLS FIRST
     LOOP
         IF part.shape IS NULL THEN
-            EXECUTE format('DELETE FROM %s t USING unnest($1) s (name) WHERE %s', of, matching) USING part.names;
+            PERFORM change_table('DELETE FROM ', of, ' t USING unnest($1) s (name) WHERE ' || matching, part.names, NULL);
         ELSE
-            PERFORM run_on(of, (
-                SELECT format(
-                    'MERGE INTO %s t USING unnest($1, $2) s (name, image) ON %s WHEN MATCHED THEN %s
-                     WHEN NOT MATCHED THEN INSERT (%s) OVERRIDING SYSTEM VALUE VALUES (%s)',
-                    of, matching,
-                    coalesce('UPDATE SET ' || string_agg(format('%I = %s', name, value), ', ')
-                             FILTER (WHERE updatable AND given), 'DO NOTHING'),
-                    string_agg(quote_ident(name), ', '), string_agg(value, ', '))
-                FROM columns JOIN pg_attribute ON (attrelid, attnum) = (relation, number),
-                     LATERAL (SELECT name = ANY (part.shape), array_to_string(attmissingval, '')) g (given, initial),
-                     format('(%s)::%s', CASE WHEN given THEN format('s.image->>%L', name) ELSE quote_literal(initial) END,
-                            type) value
-                WHERE relation = of AND (given OR atthasmissing)),
-                part.names, part.images);
+            PERFORM change_table('MERGE INTO ', of, format(
+                ' t USING unnest($1, $2) s (name, image) ON %s WHEN MATCHED THEN %s
+                 WHEN NOT MATCHED THEN INSERT (%s) OVERRIDING SYSTEM VALUE VALUES (%s)',
+                matching,
+                coalesce('UPDATE SET ' || string_agg(format('%I = %s', name, value), ', ')
+                         FILTER (WHERE updatable AND given), 'DO NOTHING'),
+                string_agg(quote_ident(name), ', ') FILTER (WHERE given OR atthasmissing),
+                string_agg(value, ', ') FILTER (WHERE given OR atthasmissing)),
+                part.names, part.images, part.written_under, uses_defaults => NOT bool_and(given OR atthasmissing))
+            FROM columns JOIN pg_attribute ON (attrelid, attnum) = (relation, number),
+                 LATERAL (SELECT name = ANY (part.shape), array_to_string(attmissingval, '')) g (given, initial),
+                 from_text_sql(CASE WHEN given THEN format('s.image->>%L', name) ELSE quote_literal(initial) END, atttypid) value
+            WHERE relation = of;
         END IF;
     END LOOP;
 END $$;
@@ -155,7 +147,7 @@ BEGIN
         RETURN;
     END IF;
     BEGIN
-        PERFORM put_rows(of, names, images);
+        PERFORM put_rows(of, names, images, head_settings(of_kind, names));
         PERFORM expect_read_back(of, names, images);
         RETURN QUERY SELECT of_kind, name, 'the table lacks the column ' || min(unknown), 'partial', misfit.tried
                      FROM unnest(names, images) r (name, image), jsonb_object_keys(image - known) unknown
@@ -253,6 +245,7 @@ BEGIN
     LOOP
         BEGIN
             IF EXISTS (SELECT FROM pg_class WHERE oid = of) THEN  -- Nobody can add a trigger behind this lock.
+                PERFORM take_rights(of);
                 EXECUTE format('LOCK %s IN ROW EXCLUSIVE MODE', of);
             END IF;
             INSERT INTO pending VALUES ('fitting', of_kind);

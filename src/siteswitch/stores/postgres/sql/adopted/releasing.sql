@@ -78,7 +78,7 @@ BEGIN
     PERFORM pg_advisory_xact_lock(21335, -20);
     IF relation_of(of_kind) IS NULL THEN
         PERFORM lock_table(of, 'SHARE ROW EXCLUSIVE');
-        EXECUTE format('SELECT EXISTS (TABLE %s)', of) INTO filled;
+        filled := holds_rows(of);
         PERFORM take(of, of_kind, true, false, own_parity) WHERE NOT filled;
     END IF;
     RETURN relation_of(of_kind) IS NOT DISTINCT FROM of;

@@ -47,6 +47,17 @@ SELECT name, t.oid,
          'has a rule that is ENABLE ALWAYS or ENABLE REPLICA. Run ALTER TABLE ... ENABLE RULE, or drop it.'),
         (EXISTS (SELECT FROM pg_subscription_rel WHERE srrelid = t.oid),
          'is fed by a subscription, whose changes bypass the guard. Take it out of the subscription, or leave it out.'),
+        (EXISTS (SELECT FROM pg_depend used, pg_identify_object(used.refclassid, used.refobjid, 0) object
+                 WHERE (used.classid, used.objid) IN (
+                     SELECT 'pg_class'::regclass::oid, t.oid
+                     UNION ALL SELECT 'pg_class'::regclass, indexrelid FROM pg_index WHERE indrelid = t.oid
+                     UNION ALL SELECT tableoid, oid FROM pg_constraint WHERE conrelid = t.oid
+                     UNION ALL SELECT d.tableoid, d.oid FROM pg_attrdef d JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
+                               WHERE adrelid = t.oid AND attgenerated <> '')
+                 AND CASE WHEN used.refclassid IN ('pg_proc'::regclass, 'pg_type'::regclass) THEN
+                     NOT has_schema_privilege(relowner, object.schema::regnamespace, 'USAGE')
+                     OR used.refclassid = 'pg_proc'::regclass AND NOT has_function_privilege(relowner, used.refobjid, 'EXECUTE') END),
+         'has a function or a type that its owner may not use. Grant the owner EXECUTE on the function, and USAGE on the schema.'),
         (relpersistence = 'u', 'is unlogged, so a crash empties it. Set it LOGGED, or leave it out.'),
         (EXISTS (SELECT FROM pg_constraint WHERE conrelid = t.oid
                  AND (contype = 'x' AND condeferrable OR contype = 'f' AND conperiod)),

@@ -1,6 +1,6 @@
 -- The application's own tables. Each is the kind `table:NAME`, a row's primary key is its name, and a revision's data
 -- is {"format": 1, "row": {column: text or null}}, or empty for a delete. A transaction's rows also have "numbers": how
--- far the sequence of each column had counted. One of them may have "notes".
+-- far the sequence of each column had counted. One of them may have "notes". For "settings", see reproducing.sql.
 --
 -- The settings of each function that is called from outside are filled in by tables.py.
 -- Advisory locks, after those of ../locks.sql:  -20 placing rows,  -21 removals,  -22 setting a sequence.
@@ -53,8 +53,9 @@ CREATE INDEX ON drawn (sequence, number);
 -- What each open transaction has left to do. As a table, it follows savepoints.
 --   changed, observed  the application changed a row; or a table that is only observed, and `name` says how
 --   arrived, removed   a head changed by other means; the kind's token must change
+--   confined           code runs as the role `kind`, within `name` other such calls
 --   fitting            the harness itself is changing the kind's table
---   notes, numbers     `name` has the JSON that the transaction's rows will carry
+--   notes, numbers     `name` has the JSON that the transaction's rows will carry; so it does for `settings`
 --   watch              its trigger runs `finish`
 --   round, probe, early  see deferred.sql
 CREATE UNLOGGED TABLE pending (
@@ -138,24 +139,71 @@ SELECT attrelid::regclass AS relation, attnum AS number, attname::text AS name, 
        attidentity <> 'a' AS updatable
 FROM pg_attribute WHERE attnum > 0 AND NOT attisdropped AND attgenerated = '';
 
+CREATE VIEW generated_columns AS
+SELECT adrelid::regclass AS relation, attname::text AS name, format_type(atttypid, atttypmod) AS type,
+       attgenerated = 's' AS stored, adbin AS expression
+FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) WHERE attgenerated <> '';
+
+CREATE FUNCTION base_type(type oid) RETURNS oid LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    IF type < 16384 THEN
+        RETURN type;
+    END IF;
+    RETURN coalesce((SELECT base_type(typbasetype) FROM pg_type WHERE oid = type AND typtype = 'd'), type);
+END $$;
+
+-- A type, and all that it is made of.
+CREATE FUNCTION types_in(type oid) RETURNS SETOF oid LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN NEXT type;
+    RETURN QUERY SELECT types_in(part) FROM pg_type t, unnest(ARRAY[typelem, typbasetype] || CASE
+        WHEN typtype = 'c' THEN ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0)
+        WHEN typtype = 'r' THEN ARRAY(SELECT rngsubtype FROM pg_range WHERE rngtypid = type)
+        WHEN typtype = 'm' THEN ARRAY(SELECT rngtypid FROM pg_range WHERE rngmultitypid = type) END) part
+    WHERE t.oid = type AND part <> 0;
+END $$;
+
+-- Whoever makes a type can give it casts. Its input and output functions are PostgreSQL's, so values go through those.
+CREATE FUNCTION is_user_made(type oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    IF type < 16384 THEN
+        RETURN false;
+    END IF;
+    RETURN (SELECT oid >= 16384 AND (typtype <> 'b' OR typelem <> 0) FROM pg_type WHERE oid = base_type(type));
+END $$;
+
+CREATE FUNCTION from_text_sql(value text, type oid) RETURNS text LANGUAGE sql STABLE
+RETURN format(CASE WHEN is_user_made(type) THEN '(SELECT v FROM jsonb_to_record(jsonb_build_object(''v'', %s::text)) r (v %s))'
+              ELSE '%s::%s' END, '(' || coalesce(value, 'NULL') || ')', format_type(type, -1));
+
 -- SQL for the name of row `t`, for finding `t` by `s.name`, and for the order of the primary key and a place in it.
 -- A name from before the key was changed may be anything, and finds no row but one of that very name.
+-- Naming uses no cast, whatever the key's type. Matching also holds under the settings that a revision carries.
 CREATE FUNCTION key_sql(of regclass, OUT naming text, OUT matching text, OUT ordering text, OUT named text)
 LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    whole text;
+    steady text;
 BEGIN
-    SELECT format(CASE count(*) WHEN 1 THEN '%s' ELSE 'jsonb_build_array(%s)::text' END,
-                  string_agg(format('t.%I::text', c.name), ', ' ORDER BY place)),
+    SELECT CASE count(*) WHEN 1 THEN '%s' ELSE 'jsonb_build_array(%s)::text' END,
+           string_agg(format(CASE base WHEN 'bpchar'::regtype THEN 'rtrim(concat(t.%I))' ELSE 'concat(t.%I)' END, c.name),
+                      ', ' ORDER BY place),
+           string_agg(format(CASE base WHEN 'bytea'::regtype THEN '''\x'' || encode(t.%I, ''hex'')'
+                             WHEN 'date'::regtype THEN 'to_jsonb(t.%I) #>> ''{}'''
+                             WHEN 'bpchar'::regtype THEN 't.%I::text' ELSE 'concat(t.%I)' END, c.name), ', ' ORDER BY place),
            string_agg(format('t.%I', c.name), ', ' ORDER BY place),
            string_agg(format('CASE WHEN pg_input_is_valid(%1$s, %2$L) THEN %1$s::%2$s END', part, c.type), ', ' ORDER BY place)
-    INTO naming, ordering, named
+    INTO whole, naming, steady, ordering, named
     FROM pg_constraint, unnest(conkey) WITH ORDINALITY k (number, place), columns c,
+         base_type((SELECT atttypid FROM pg_attribute WHERE (attrelid, attnum) = (of, k.number))) base,
          format(CASE cardinality(conkey) WHEN 1 THEN 's.name'
                 ELSE '(CASE WHEN pg_input_is_valid(s.name, ''jsonb'') THEN s.name::jsonb->>%s END)' END, place - 1) part
     WHERE conrelid = of AND contype = 'p' AND (c.relation, c.number) = (of, k.number);
     IF ordering IS NULL THEN
         RAISE EXCEPTION 'siteswitch needs a primary key on %', of;
     END IF;
-    matching := format('(%s) = (%s) AND (%s = s.name) IS TRUE', ordering, named, naming);
+    matching := format('(%s) = (%s) AND (%s = s.name) IS TRUE', ordering, named, format(whole, steady));
+    naming := format(whole, naming);
 END $$;
 
 -- A `bpchar` with no length keeps its trailing blanks, which a cast to text would drop.
@@ -170,19 +218,17 @@ CREATE FUNCTION image_sql(of regclass) RETURNS text LANGUAGE plpgsql STABLE AS $
 BEGIN
     RETURN (SELECT format('jsonb_object(%L::text[], ARRAY[%s])', array_agg(name), string_agg(format(
                        CASE WHEN attcollation <> 0 AND atttypid <> 'text'::regtype AND keeps_blanks(atttypid, atttypmod)
-                       THEN 'textin(bpcharout(t.%I))' ELSE 't.%I::text' END, name), ', '))
+                       THEN 'textin(bpcharout(t.%I))'
+                       WHEN is_user_made(atttypid) THEN 'CASE num_nulls(t.%1$I) WHEN 0 THEN concat(t.%1$I) END'
+                       ELSE 't.%I::text' END, name), ', '))
             FROM columns JOIN pg_attribute ON (attrelid, attnum) = (relation, number) WHERE relation = of);
 END $$;
 
 -- The table's rows of these names, in their order, with null where it has none.
 CREATE FUNCTION images(of regclass, names text[]) RETURNS jsonb[] LANGUAGE plpgsql AS $$
-DECLARE
-    result jsonb[];
 BEGIN
-    EXECUTE format('SELECT array_agg((SELECT %s FROM %s t WHERE %s) ORDER BY n)
-                    FROM unnest($1) WITH ORDINALITY s (name, n)', image_sql(of), of, (key_sql(of)).matching)
-    INTO result USING names;
-    RETURN result;
+    RETURN (SELECT array_agg(image) FROM read_table(format('SELECT s.name, (SELECT %s FROM ', image_sql(of)), of, format(
+        ' t WHERE %s) FROM unnest($1) WITH ORDINALITY s (name, n) ORDER BY n', (key_sql(of)).matching), names));
 END $$;
 
 CREATE FUNCTION data_of(image jsonb) RETURNS bytea LANGUAGE sql STABLE

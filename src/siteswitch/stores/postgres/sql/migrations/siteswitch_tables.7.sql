@@ -1,5 +1,8 @@
 DROP FUNCTION IF EXISTS checked_rows, vet_commit, note(text, text, jsonb), note_files(jsonb), rows_to_carry(integer, bigint),
     add_revisions(bigint, integer), seal_rows(bigint, integer, bigint, bigint, boolean);
+DROP FUNCTION IF EXISTS run_on(regclass, text, text[], jsonb[]), put_rows(regclass, text[], jsonb[]),
+    rewrite(text, text, jsonb, bigint);
+DROP VIEW IF EXISTS foreign_keys;
 DROP TABLE IF EXISTS guard_secret;  -- It outlasts `pg_restore --clean` of an earlier dump.
 CREATE TABLE guard_secret AS SELECT gen_random_uuid()::text AS name, gen_random_uuid()::text AS secret;
 -- The triggers lose their condition on a setting. One that has been disabled stays so, as evidence.

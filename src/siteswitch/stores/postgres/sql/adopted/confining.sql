@@ -1,0 +1,161 @@
+-- The application's code never runs with the harness's rights. Every statement on an application's table goes through
+-- this file, and one that could reach such code is confined: it runs as the table's owner.
+-- A statement gets names as $1 and images as $2, and returns pairs of a name and an image.
+
+-- An owner may revoke its own rights, and the harness has only the owner's. As a member of that role it can grant them.
+CREATE FUNCTION take_rights(of regclass) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    lacking text := (SELECT string_agg(needed, ', ') FROM unnest('{SELECT,INSERT,UPDATE,DELETE,TRIGGER}'::text[]) needed
+                     WHERE NOT has_table_privilege(of, needed));
+BEGIN
+    IF lacking IS NOT NULL THEN
+        EXECUTE format('GRANT %s ON %s TO CURRENT_USER', lacking, of);
+    END IF;
+END $$;
+
+-- Whether an expression could do more than compute a value from its row. Only a superuser can make a function in C.
+CREATE FUNCTION is_code(expression pg_node_tree) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN expression::text ~ '\{COERCETODOMAIN |:resulttype \d{5,} :resultcollid \d+ :coerceformat ' OR EXISTS (
+        SELECT FROM regexp_matches(expression::text, ':(?:op)?funcid (\d+)', 'g') called (id)
+        JOIN pg_proc p ON p.oid = id[1]::oid JOIN pg_language l ON l.oid = prolang
+        WHERE provolatile <> 'i' OR p.oid >= 16384 AND lanname NOT IN ('c', 'internal'));
+END $$;
+
+-- The planner evaluates what is constant in the expressions of a table's indexes and statistics, and of its children's.
+CREATE FUNCTION reading_runs_code(of regclass) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM take_rights(of);
+    EXECUTE format('LOCK ONLY %s IN ACCESS SHARE MODE', of);
+    RETURN current_setting('transaction_isolation') <> 'read committed'  -- An older snapshot shows an older catalog.
+        OR EXISTS (SELECT FROM pg_index WHERE indrelid = of AND (is_code(indexprs) OR is_code(indpred)))
+        OR EXISTS (SELECT FROM pg_statistic_ext WHERE stxrelid = of AND is_code(stxexprs))
+        OR EXISTS (SELECT FROM pg_inherits WHERE inhparent = of)
+        OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = of AND atttypid >= 16384 AND (
+            EXISTS (SELECT FROM pg_constraint WHERE conrelid = of AND contype = 'p' AND attnum = ANY (conkey))
+            OR EXISTS (SELECT FROM pg_cast JOIN pg_proc p ON p.oid = castfunc JOIN pg_language l ON l.oid = prolang
+                       WHERE castsource = base_type(atttypid) AND p.oid >= 16384 AND lanname NOT IN ('c', 'internal') OFFSET 0)));
+END $$;
+
+-- For a statement that gives each column its value, with triggers and rules off.
+CREATE FUNCTION writing_runs_code(of regclass) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+    IF reading_runs_code(of) THEN
+        RETURN true;
+    END IF;
+    RETURN EXISTS (SELECT FROM pg_constraint WHERE conrelid = of AND is_code(conbin))
+        OR EXISTS (SELECT FROM generated_columns WHERE relation = of AND is_code(expression))
+        OR EXISTS (SELECT FROM pg_attribute, types_in(atttypid) part WHERE attrelid = of AND atttypid >= 16384 AND (
+            EXISTS (SELECT FROM pg_constraint WHERE contypid = part AND is_code(conbin) OFFSET 0)
+            OR EXISTS (SELECT FROM pg_range WHERE rngtypid = part AND part >= 16384)
+            OR EXISTS (SELECT FROM pg_cast c WHERE (castsource, casttarget) = (part, part) AND c.oid >= 16384)));
+END $$;
+
+-- The replica's role keeps these from the database's own event triggers.
+CREATE FUNCTION define_quietly(statements text) RETURNS void LANGUAGE plpgsql
+SET session_replication_role = replica SET client_min_messages = warning AS $$
+BEGIN
+    EXECUTE statements;
+END $$;
+
+CREATE FUNCTION joined(parts text[], sources text[]) RETURNS text LANGUAGE sql IMMUTABLE
+RETURN parts[1] || sources[1] || parts[2] || coalesce(sources[2] || parts[3], '');
+
+-- The statement runs in a function of the owner's, which cannot change its role. That lives in a schema which no other
+-- transaction sees, so nobody can alter it. Views let it past row security on the owner's own tables.
+-- The code must also leave nothing behind, such as a setting, a cursor or a prepared statement. PostgreSQL rules those
+-- out while it fills a materialized view. A rollback undoes all but the last, and so is enough in an application's session.
+CREATE FUNCTION run_as(owner regrole, relations regclass[], parts text[], names text[], images jsonb[], settings jsonb,
+                       only_reads boolean)
+RETURNS TABLE (name text, image jsonb) LANGUAGE plpgsql AS $$
+DECLARE
+    room text := 'siteswitch_' || replace(gen_random_uuid()::text, '-', '');
+    finished text := gen_random_uuid();
+    depth text := (SELECT count(*) FROM pending WHERE xid = pg_current_xact_id() AND what = 'confined');
+    sources text[];
+    source record;
+    call text := format('SELECT * FROM %s.run(current_setting(''siteswitch.names'')::text[],
+                         current_setting(''siteswitch.images'')::jsonb[]) WITH ORDINALITY r (name, image, n)', room);
+BEGIN
+    INSERT INTO pending VALUES ('confined', owner::oid, depth);
+    PERFORM define_quietly(format('CREATE SCHEMA %s; GRANT ALL ON SCHEMA %1$s TO %s', room, owner));
+    FOR source IN SELECT r.*, relowner FROM unnest(relations) WITH ORDINALITY r (of, n) JOIN pg_class ON oid = of ORDER BY n LOOP
+        sources := sources || CASE source.relowner WHEN owner THEN room || '.t' || source.n ELSE source.of::text END;
+        PERFORM define_quietly(format('CREATE VIEW %s AS TABLE %s; GRANT SELECT, INSERT, UPDATE, DELETE ON %1$s TO %3$s',
+                                      sources[source.n], source.of, owner)) WHERE source.relowner = owner;
+    END LOOP;
+    PERFORM define_quietly(format(
+        'CREATE FUNCTION %1$s.run(text[], jsonb[]) RETURNS TABLE (name text, image jsonb) LANGUAGE plpgsql SECURITY DEFINER
+         SET search_path = pg_catalog, pg_temp SET row_security = on AS %2$L;
+         GRANT EXECUTE ON FUNCTION %1$s.run TO PUBLIC; ALTER FUNCTION %1$s.run OWNER TO %3$s; REVOKE CREATE ON SCHEMA %1$s FROM %3$s',
+        room, format('BEGIN PERFORM set_config(key, value, true) FROM jsonb_each_text(%L); RETURN QUERY EXECUTE %L USING $1, $2; END',
+                     settings, joined(parts, sources)), owner));
+    IF only_reads AND NOT pg_has_role(session_user, current_user, 'MEMBER') THEN
+        RETURN QUERY EXECUTE format('SELECT * FROM %s.run($1, $2)', room) USING names, images;
+        RAISE SQLSTATE 'SW009' USING MESSAGE = finished;
+    END IF;
+    -- A materialized view takes no parameters.
+    PERFORM set_config('siteswitch.names', coalesce(names, '{}')::text, true),
+            set_config('siteswitch.images', coalesce(images, '{}')::text, true);
+    EXECUTE format('CREATE MATERIALIZED VIEW %s.result AS %s', room, call);
+    PERFORM set_config('siteswitch.names', '', true), set_config('siteswitch.images', '', true);
+    -- Each value is made anew, since a long one would otherwise point into the view's storage.
+    RETURN QUERY EXECUTE format('SELECT name || '''', jsonb_path_query_first(image, ''strict $'') FROM %s.result ORDER BY n', room);
+    PERFORM define_quietly(format('DROP SCHEMA %s CASCADE', room));
+    DELETE FROM pending p WHERE xid = pg_current_xact_id() AND what = 'confined' AND p.name = depth;
+EXCEPTION WHEN SQLSTATE 'SW009' THEN
+    IF SQLERRM <> finished THEN  -- The application's code can raise any state, and its rows would pass for deleted.
+        RAISE;
+    END IF;
+END $$;
+
+-- Runs the statement that has these relations' names between its parts. `settings` are null for one that only reads values.
+-- Any other gets them, and if it runs code, the application's search path.
+CREATE FUNCTION run_on(relations regclass[], parts text[], names text[], images jsonb[], settings jsonb, runs_code boolean,
+                       only_reads boolean DEFAULT false)
+RETURNS TABLE (name text, image jsonb) LANGUAGE plpgsql WITH SETTINGS AS $$
+DECLARE
+    owner regrole := (SELECT relowner FROM pg_class WHERE oid = relations[1]);
+    statement text := joined(parts, relations::text[]);
+BEGIN
+    IF runs_code THEN
+        settings := settings || jsonb_build_object('search_path', search_path_of(relations[1]));
+    END IF;
+    IF runs_code AND NOT pg_has_role(owner::oid, current_user, 'MEMBER') THEN
+        RETURN QUERY SELECT * FROM run_as(owner, relations, parts, names, images, settings, only_reads);
+    ELSE
+        PERFORM set_config(key, value, true) FROM jsonb_each_text(settings);
+        RETURN QUERY EXECUTE statement USING names, images;
+    END IF;
+END $$;
+
+-- It reads in its caller's snapshot, unless it is confined.
+CREATE FUNCTION read_table(before text, of regclass, after text, names text[] DEFAULT NULL)
+RETURNS TABLE (name text, image jsonb) LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    IF reading_runs_code(of) THEN
+        RETURN QUERY SELECT * FROM run_on(ARRAY[of], ARRAY[before, after], names, NULL, NULL, true, only_reads => true);
+    ELSE
+        RETURN QUERY EXECUTE before || of || after USING names;
+    END IF;
+END $$;
+
+CREATE FUNCTION all_rows(of regclass) RETURNS TABLE (name text, image jsonb) LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN QUERY SELECT * FROM read_table(format('SELECT %s, %s FROM ', (key_sql(of)).naming, image_sql(of)), of, ' t');
+END $$;
+
+CREATE FUNCTION holds_rows(of regclass) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN EXISTS (SELECT FROM read_table('SELECT NULL::text, NULL::jsonb FROM ', of, ' LIMIT 1'));
+END $$;
+
+CREATE FUNCTION change_table(
+    before text, of regclass, after text, names text[], images jsonb[], settings jsonb DEFAULT NULL,
+    uses_defaults boolean DEFAULT false
+) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM FROM run_on(
+        ARRAY[of], ARRAY[before, after || ' RETURNING NULL::text, NULL::jsonb'], names, images, coalesce(settings, '{}'),
+        writing_runs_code(of) OR uses_defaults OR current_setting('session_replication_role') <> 'replica');
+END $$;
