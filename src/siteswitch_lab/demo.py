@@ -109,7 +109,7 @@ class Story:
         answers = {(read.kind, read.key): read for read in trial.survey(failover)}
         findings = trial.report(failover).findings
         lost = sum(line.kind == "page" and line.finding == "lost" for line in findings)
-        self.say(f"{lost:5,} acknowledged edits were lost. A page is unavailable while a file that it lists is.")
+        self.say(f"{lost:5,} acknowledged edits were lost. Such a page is unavailable, as is one whose file is.")
         for finding, count in Counter(line.finding for line in findings).most_common():
             self.say(f"{count:5,} {finding}: {MEANINGS.get(finding, '')}")
             # The coldest pages make the plainest examples, since little else has happened to them.

@@ -196,8 +196,9 @@ def test_a_row_spoiled_at_both_sites_is_reported_lost(module_lab, east, west, wr
     for site in (east, west):
         site.tamper("UPDATE revisions SET data = '' WHERE version = %s", site.head(key_of("pages/ruined")).version)
     assert audit(outcome="needs_attention") == {"ruined": ("lost", "open", "rows")}
-    wait_for(lambda: east.get("pages/ruined") == west.get("pages/ruined") == older)
+    wait_for(lambda: east.get("pages/ruined") == west.get("pages/ruined") == 503)
     assert module_lab.run("reconcile", "--give-up-on", "west")[0] == 0
+    wait_for(lambda: east.get("pages/ruined") == west.get("pages/ruined") == older)
     wait_for(lambda: not east.where(ruined) and not west.where(ruined))
     assert audit() == {}
 
