@@ -179,6 +179,7 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [changed-tests-of-0.6.0](changed-tests-of-0.6.0.md) | Which changed tests are as strict, and which are not |
 | [steady-ci](steady-ci.md) | Two pools of tests, on separate cores |
 | [check-of-carried-puts](check-of-carried-puts.md) | An independent check of carried puts |
+| [check-of-lost-keys](check-of-lost-keys.md) | An independent check of lost keys and missed deletes |
 | [run-c](full-size/run-c.md) | The whole data and load |
 
 ## The lab
