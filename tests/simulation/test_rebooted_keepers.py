@@ -83,8 +83,8 @@ async def rejoin_after_a_long_outage(changes, scene):
         return await real(means, keys)
 
     scene.ending.enter_context(mock.patch.object(Means, "stranded", once_collected))
-    assert (await scene.operator.order(Rejoin("east"))).outcome == ("done" if changes else "needs_attention")
-    assert states(scene) == {FILE: "removed" if changes else "open"}
+    assert (await scene.operator.order(Rejoin("east"))).outcome == "done"
+    assert states(scene) == {FILE: "removed" if changes else "conflict"}
 
 
 @pytest.mark.parametrize("changes", [BARE, {"condition": Condition(exists=False)}, {}], ids=["bare", "if", "early"])
@@ -164,9 +164,10 @@ async def list_a_file_whose_put_stays_in_doubt(scene):
     """The page's own lost edit becomes a conflict, beneath an edit that lists the file."""
     scene.stall()
     lost = await write(scene.clients, PAGE, **BARE)
-    async with power_cut_under_a_put(scene, "east", "witness"):
+    async with power_cut_under_a_put(scene, "east", "witness", **BARE):
         await scene.operator.order(ALONE)
         await write(scene.clients, PAGE, "west", links=(FILE,))
+    await empty_the_witness(scene)
     await scene.operator.order(Rejoin("east"))
     assert states(scene) == {FILE: "open", PAGE: "conflict"}
     assert (await scene.operator.order(Resolve(PAGE, "stranded", lost))).outcome == "done"
@@ -185,7 +186,9 @@ async def rejoin_with_too_little_evidence(early, scene):
     return (await scene.operator.order(Rejoin("east"))).outcome == "done"
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/rebooted-keepers-need-a-give-up.md")
-@pytest.mark.parametrize("early", [True, False], ids=["an early put", "an emptied witness"])
+OPEN = pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/rebooted-keepers-need-a-give-up.md")
+
+
+@pytest.mark.parametrize("early", [True, pytest.param(False, marks=OPEN)], ids=["an early put", "an emptied witness"])
 def test_every_put_that_never_committed_is_closed_unasked(early):
     assert holds(partial(play, partial(rejoin_with_too_little_evidence, early)), CARRYING)
