@@ -34,4 +34,4 @@ Each rule now has one home, which [Internals](../docs/development/internals.md#w
 
 **A SQL `DELETE` that matches nothing leaves no tombstone,** so after an incomplete failover it cannot cover a row that only the old site has.
 
-**An application's own pool is not checked.** `expect_read` vouches for one server, which `View.server` names, and sees none of the application's connections.
+**An application's own connection is checked only if it is passed to `expect_read`.** The guard sees no other.

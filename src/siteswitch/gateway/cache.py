@@ -46,8 +46,8 @@ class CacheEmptyingGuard(Guard):
     def may_read(self) -> bool:
         return self._viewer.is_current() and self._viewer.era == self._emptied_in
 
-    async def expect_read(self) -> View:
-        view = await super().expect_read()
+    async def expect_read(self, connection: object = None) -> View:
+        view = await super().expect_read(connection)
         while self._viewer.era != self._emptied_in:
             try:
                 await self._empty_once()

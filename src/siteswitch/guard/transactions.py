@@ -18,7 +18,7 @@ from siteswitch.guard.errors import InvalidRequest, OutcomeUnknown, Unavailable
 from siteswitch.protocol.proofs import Proofs
 from siteswitch.protocol.transactions import MAX_BYTES, MAX_NAMES_BYTES, MAX_ROW_NAME_BYTES, MAX_ROWS, table_of
 from siteswitch.protocol.versions import Version
-from siteswitch.stores.base import Floors
+from siteswitch.stores.base import SERVER_SQL, Floors
 
 R = TypeVar("R")
 
@@ -103,6 +103,13 @@ def blocking(steps: Coroutine[Any, Any, R]) -> R:
         return result
     steps.close()
     raise TypeError("The blocking guard needs a blocking connection.")
+
+
+async def expect_server(connection: Any, checked: str) -> None:
+    """A deposed primary still answers. Its connection is closed, so that no pool keeps it."""
+    if (await query(connection, f"SELECT {SERVER_SQL}"))[0][0] != checked:
+        _break_off(connection)
+        raise Unavailable("This connection does not lead to this site's primary. Connect again.")
 
 
 async def begin(connection: Any) -> None:

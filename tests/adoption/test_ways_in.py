@@ -1,0 +1,218 @@
+"""An acknowledged delete lasts, whichever way it came in. Each sequence of faults runs against all of them at once."""
+
+import contextlib
+import subprocess
+import sys
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+import psycopg
+import pytest
+from botocore.exceptions import BotoCoreError, ClientError
+
+from adoption.test_gateway_files import through_gateway
+from siteswitch.guard import GuardError, NotFound, Payload, SyncGuard, Unavailable, load_config
+from siteswitch_lab import gateways, http
+from siteswitch_lab.guards import TOKEN, http_guard
+from siteswitch_lab.waiting import wait_for
+
+pytestmark = pytest.mark.defaults
+
+SITES = ("east", "west")
+FILE_WAYS, ROW_WAYS = ("guard", "http", "lorewiki", "storage", "s3"), ("transaction", "orm", "sql")
+WAYS = FILE_WAYS + ROW_WAYS
+DELETE = "DELETE FROM public.wiki_page WHERE title = %s"
+NOT_ACKNOWLEDGED = (GuardError, OSError, psycopg.Error, BotoCoreError, ClientError)
+JOB = """
+import sys
+from django.core.files.storage import default_storage
+from siteswitch.guard import GuardError
+print(Page.objects.count(), flush=True)
+for name in map(str.strip, sys.stdin):
+    try:
+        {}
+        print("deleted", flush=True)
+    except GuardError as error:
+        print(repr(error), flush=True)
+"""
+
+
+class Ways:
+    """Each deletes at east. A name begins with its way's, and is that of a row or a file accordingly."""
+
+    def __init__(self, app, django_site, stack):
+        self.app, self.lab, self._django, self._stack = app, app.lab, django_site, stack
+        paths = {site: app.path.with_name(f"django-{site}.toml") for site in SITES}
+        self.guards = {site: stack.enter_context(SyncGuard(load_config(paths[site]), site)) for site in SITES}
+        app.path_of("east").write_text(paths["east"].read_text() + gateways.settings(self.lab))
+        stack.enter_context(gateways.serving(self.lab, "east", app.path_of("east")))
+        self._deletes = {
+            "guard": partial(self.guards["east"].delete, "media"),
+            "http": partial(self._by_http, stack.enter_context(http_guard(self.lab, "east", plain=True)).url + "/v1"),
+            "lorewiki": partial(self._by_http, self.lab.urls("east")[0]),
+            "storage": self._job("default_storage.delete(name)"),
+            "s3": through_gateway(self.lab, "east", tries=1).delete_object,
+            "transaction": partial(self.commit, "east", DELETE),
+            "orm": self._job("Page.objects.filter(title=name).delete()"),
+            "sql": self._by_sql,
+        }
+
+    def _by_http(self, url, name):
+        headers = {"Authorization": f"Bearer {TOKEN}"}
+        http.get(urllib.request.Request(f"{url}/media/{name}", headers=headers, method="DELETE"), seconds=60)
+
+    def _by_sql(self, name):
+        env, host = self._django.environments["east"], gateways.host_of(self.lab, "east")
+        login = {"user": env["PGUSER"], "password": env["PGPASSWORD"], "dbname": env["PGDATABASE"]}
+        with psycopg.connect(host=host, port=gateways.SQL_PORT, **login) as connection:
+            connection.execute(DELETE, [name])
+
+    def _job(self, statement):
+        command = [sys.executable, "manage.py", "shell", "-v0", "-c", JOB.format(statement)]
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+        job = self._stack.enter_context(subprocess.Popen(command, **pipes, **self._django._options("east")))
+        assert job.stdout.readline()
+
+        def delete(name):
+            print(name, file=job.stdin, flush=True)
+            assert (answer := job.stdout.readline())
+            if answer != "deleted\n":
+                raise OSError(answer)
+
+        return delete
+
+    def connect(self, site):
+        url, password = self.app.login(site)
+        return psycopg.connect(url, password=password, autocommit=True)
+
+    def commit(self, site, statement, name):
+        with self.connect(site) as connection, self.guards[site].transaction(connection):
+            connection.execute(statement, [name])
+
+    def create(self, name, site="east"):
+        if name.startswith(ROW_WAYS):
+            self.commit(site, "INSERT INTO public.wiki_page VALUES (%s, '')", name)
+        else:
+            self.guards[site].put("media", name, body=Payload.collect([b"bytes"]))
+        return name
+
+    def acknowledges(self, name):
+        with contextlib.suppress(*NOT_ACKNOWLEDGED):
+            self._deletes[name.partition("-")[0]](name)
+            return True
+        return False
+
+    def has(self, site, name):
+        if name.startswith(ROW_WAYS):
+            self.guards[site].expect_read()
+            with self.connect(site) as connection:
+                return bool(connection.execute("SELECT FROM public.wiki_page WHERE title = %s", [name]).rowcount)
+        with contextlib.suppress(NotFound):
+            return bool(self.guards[site].get("media", name))
+        return False
+
+    def serves(self, site, name):
+        with contextlib.suppress(Unavailable):
+            return self.has(site, name)
+        return False
+
+    def until(self, probe):
+        wait_for(self.lab.folder, "the sites", probe, retry=(Unavailable,))
+
+
+@pytest.fixture(scope="module")
+def ways(app, django_site):
+    for site in SITES:
+        django_site.manage(site, "migrate")
+    app.must("adopt", "--overwrite-standby")
+    with contextlib.ExitStack() as stack:
+        yield Ways(app, django_site, stack)
+
+
+def at_once(step, names):
+    """The names of which it is true."""
+    with ThreadPoolExecutor(len(names)) as pool:
+        return [name for name, is_true in zip(names, pool.map(step, names), strict=True) if is_true]
+
+
+def at_both_sites(ways, sequence):
+    names = at_once(ways.create, [f"{way}-{sequence}" for way in WAYS])
+    ways.until(lambda: at_once(partial(ways.has, "west"), names) == names)
+    return names
+
+
+def test_no_site_serves_what_has_been_deleted(ways):
+    names = at_both_sites(ways, "plain")
+    assert (
+        at_once(lambda name: ways.acknowledges(name) and not any(ways.serves(s, name) for s in SITES), names) == names
+    )
+
+
+async def test_a_read_check_gives_up_a_connection_to_another_server(app, ways):
+    async with app.guard("east") as guard, app.connect("east") as right, app.connect("west") as wrong:
+        await guard.expect_read(right)
+        with pytest.raises(Unavailable, match="primary"):
+            await guard.expect_read(wrong)
+        assert wrong.is_closed()
+    with ways.connect("east") as right, ways.connect("west") as wrong:
+        ways.guards["east"].expect_read(right)
+        with pytest.raises(Unavailable, match="primary"):
+            ways.guards["east"].expect_read(wrong)
+        assert wrong.closed
+
+
+def test_a_repeated_delete_waits_for_a_standby_that_is_cut_off(ways):
+    def is_served_after_a_repeat(name):
+        first = partial(ways.commit, "east", DELETE) if name.startswith(ROW_WAYS) else partial(east.delete, "media")
+        pool.submit(first, name)
+        while ways.serves("east", name):
+            pass
+        return ways.acknowledges(name) and ways.serves("west", name)
+
+    names, east = at_both_sites(ways, "repeated"), ways.guards["east"]
+    ways.lab.cut("west", "east")
+    ways.lab.cut("west", "witness")
+    with ThreadPoolExecutor(len(names)) as pool:
+        assert at_once(is_served_after_a_repeat, names) == []
+
+
+def test_a_failover_undoes_no_delete_whose_rows_have_not_arrived(app, ways):
+    names = at_both_sites(ways, "failover")
+    ways.lab.stall("rows")
+    assert at_once(ways.acknowledges, names) == names
+    ways.lab.cut("east", "west")
+    ways.lab.cut("east", "witness")
+    app.fail_over()
+    ways.until(ways.guards["west"].expect_read)
+    assert at_once(partial(ways.has, "west"), names) == []
+
+
+@pytest.fixture(scope="module")
+def back_after_the_rejoin(app, ways):
+    """East deletes what west wrote unseen, and then west rejoins."""
+    ways.lab.heal()
+    app.rejoin() if app.writer == "west" else app.switch()
+    ways.lab.kill("east")
+    names = at_once(partial(ways.create, site="west"), [f"{way}-unseen" for way in WAYS])
+    ways.lab.kill("west", "witness")
+    ways.lab.start("east")
+    down = ("--confirm-down", "west", "--confirm-down", "witness", "--accept-missed-deletes")
+    app.must("failover", "--to", "east", *down, outcome="needs_attention")
+    ways.lab.start("witness")
+    ways.until(partial(ways.acknowledges, "sql-absent"))
+    acknowledged = at_once(ways.acknowledges, names)
+    assert {"s3-unseen", "storage-unseen"} <= set(acknowledged)
+    ways.lab.start("west")
+    assert ways.lab.run("rejoin", "--site", "west")[0] in (0, 5)
+    ways.until(ways.guards["east"].expect_read)
+    return at_once(partial(ways.has, "east"), acknowledged)
+
+
+NO_TOMBSTONE = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="The DELETE names no key.")
+
+
+@pytest.mark.parametrize("way", [*FILE_WAYS, *(pytest.param(way, marks=NO_TOMBSTONE) for way in ROW_WAYS)])
+def test_a_rejoin_brings_back_nothing_that_was_deleted_unseen(back_after_the_rejoin, way):
+    if f"{way}-unseen" in back_after_the_rejoin:
+        pytest.fail("It is served again.")
