@@ -193,7 +193,10 @@ def back_after_the_rejoin(app, ways):
     """East deletes what west wrote unseen, and then west rejoins."""
     ways.lab.heal()
     app.rejoin() if app.writer == "west" else app.switch()
+    missed = ways.create("sql-missed", "west")
+    ways.until(partial(ways.has, "east", missed))
     ways.lab.kill("east")
+    ways.commit("west", DELETE, missed)  # For its sake, the rejoin would replay all of west's transactions.
     names = at_once(partial(ways.create, site="west"), [f"{way}-unseen" for way in WAYS])
     ways.lab.kill("west", "witness")
     ways.lab.start("east")
@@ -202,17 +205,13 @@ def back_after_the_rejoin(app, ways):
     ways.lab.start("witness")
     ways.until(partial(ways.acknowledges, "sql-absent"))
     acknowledged = at_once(ways.acknowledges, names)
-    assert {"s3-unseen", "storage-unseen"} <= set(acknowledged)
+    assert {f"{way}-unseen" for way in ("s3", "storage", *ROW_WAYS)} <= set(acknowledged)
     ways.lab.start("west")
     assert ways.lab.run("rejoin", "--site", "west")[0] in (0, 5)
     ways.until(ways.guards["east"].expect_read)
     return at_once(partial(ways.has, "east"), acknowledged)
 
 
-NO_TOMBSTONE = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="The DELETE names no key.")
-
-
-@pytest.mark.parametrize("way", [*FILE_WAYS, *(pytest.param(way, marks=NO_TOMBSTONE) for way in ROW_WAYS)])
+@pytest.mark.parametrize("way", WAYS)
 def test_a_rejoin_brings_back_nothing_that_was_deleted_unseen(back_after_the_rejoin, way):
-    if f"{way}-unseen" in back_after_the_rejoin:
-        pytest.fail("It is served again.")
+    assert f"{way}-unseen" not in back_after_the_rejoin
