@@ -32,6 +32,7 @@ Each rule now has one home, which [Internals](../docs/development/internals.md#w
 | Have a failover apply an undecided transaction | Its rollback would have to be safe before its locks were freed, and a broken connection frees them at once. |
 | Commit in the database only once the outcome is safe | Reads would pay nothing, at every way in. It needs prepared transactions, which rule out `NOTIFY` and temporary tables, and it holds locks twice as long. It seems the best. |
 
-**A SQL `DELETE` that matches nothing leaves no tombstone,** so after an incomplete failover it cannot cover a row that only the old site has.
+**A SQL `DELETE` that matches nothing leaves no tombstone,** so after an incomplete failover any `DELETE` keeps the rejoin from adding the old site's rows. They become conflicts.
+The first such `DELETE` is missed if it comes between the rejoin's look and its replay.
 
 **An application's own connection is checked only if it is passed to `expect_read`.** The guard sees no other.

@@ -9,9 +9,9 @@ from functools import partial
 
 import psycopg
 import pytest
+from adoption.test_gateway_files import through_gateway
 from botocore.exceptions import BotoCoreError, ClientError
 
-from adoption.test_gateway_files import through_gateway
 from siteswitch.guard import GuardError, NotFound, Payload, SyncGuard, Unavailable, load_config
 from siteswitch_lab import gateways, http
 from siteswitch_lab.guards import TOKEN, http_guard
@@ -27,9 +27,11 @@ NOT_ACKNOWLEDGED = (GuardError, OSError, psycopg.Error, BotoCoreError, ClientErr
 JOB = """
 import sys
 from django.core.files.storage import default_storage
+from django.db import close_old_connections
 from siteswitch.guard import GuardError
 print(Page.objects.count(), flush=True)
 for name in map(str.strip, sys.stdin):
+    close_old_connections()
     try:
         {}
         print("deleted", flush=True)
@@ -76,7 +78,8 @@ class Ways:
 
         def delete(name):
             print(name, file=job.stdin, flush=True)
-            assert (answer := job.stdout.readline())
+            answer = job.stdout.readline()
+            assert answer
             if answer != "deleted\n":
                 raise OSError(answer)
 
@@ -203,9 +206,10 @@ def back_after_the_rejoin(app, ways):
     down = ("--confirm-down", "west", "--confirm-down", "witness", "--accept-missed-deletes")
     app.must("failover", "--to", "east", *down, outcome="needs_attention")
     ways.lab.start("witness")
-    ways.until(partial(ways.acknowledges, "sql-absent"))
+    for way in (lenient := ("s3", "storage", *ROW_WAYS)):  # The others refuse to delete what is absent.
+        ways.until(partial(ways.acknowledges, f"{way}-absent"))
     acknowledged = at_once(ways.acknowledges, names)
-    assert {f"{way}-unseen" for way in ("s3", "storage", *ROW_WAYS)} <= set(acknowledged)
+    assert {f"{way}-unseen" for way in lenient} <= set(acknowledged)
     ways.lab.start("west")
     assert ways.lab.run("rejoin", "--site", "west")[0] in (0, 5)
     ways.until(ways.guards["east"].expect_read)

@@ -26,6 +26,9 @@ MAX_ROW_NAME_BYTES = 1024
 MAX_NAMES_BYTES = MAX_ROWS * MAX_NAME_BYTES
 """Of one transaction's rows, which travel in one message."""
 LEFT_OUT = "its transaction was never acknowledged, and is left out at both sites"
+DELETED_SINCE = "rows deleted since {}"
+"""The name of a bookmark. Since the void that ends at this version, a DELETE may have been meant for a row that only
+the other site has. It names no key, so it has left no tombstone."""
 _decode_names = msgspec.msgpack.Decoder(list[tuple[str, str, bool]]).decode
 
 

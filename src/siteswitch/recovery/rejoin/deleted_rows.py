@@ -17,7 +17,7 @@ from siteswitch.protocol.holes import is_hole
 from siteswitch.protocol.journal import Loss, State
 from siteswitch.protocol.keys import Condition, Key, Revision, Write
 from siteswitch.protocol.requests import replaying
-from siteswitch.protocol.transactions import is_row
+from siteswitch.protocol.transactions import DELETED_SINCE, is_row
 from siteswitch.protocol.trust import Verified
 from siteswitch.protocol.versions import Version
 from siteswitch.recovery.repair.means import repair_writer
@@ -40,6 +40,8 @@ class _Missed:
     """In version order, those whose rows have no later write, each with its head. It has every such delete."""
     is_whole: bool = True
     """It has every other write too."""
+    adds_rows: bool = False
+    """One of them is of a row that this site does not have."""
     newest: dict[Key, Version] = field(default_factory=dict)
 
 
@@ -53,6 +55,8 @@ async def apply_deleted_rows(site: Site, state: State) -> None:
     rows = missed.unchanged
     if not (deletes := [row for row in rows if row.deleted]) or await _lacks_rows(site):
         return
+    bookmarks = await site.stores.rows[0].bookmarks() if missed.adds_rows else {}
+    missed.is_whole &= not any(DELETED_SINCE.format(below) in bookmarks for _, below in state.voids)
     with repair_writer(site) as writer:
 
         async def replay(some: Sequence[Revision]) -> bool:
@@ -93,13 +97,15 @@ async def _gather(site: Site, losses: Sequence[Loss], missed: _Missed) -> None:
     found = {loss.intent.version: tombstone_of(loss.intent) for loss in losses if loss.intent.deleted and loss.certain}
     found |= {row.version: row for stores in (site.stores, site.peer) for row in await stores.stranded(keys)}
     unended = {line.version for line in await site.stores.findings_of(keys, "open")}
-    heads = {key: head.version for key, head in (await site.stores.heads(keys)).items()}
+    here = await site.stores.heads(keys)
+    heads = {key: head.version for key, head in here.items()}
     for loss in losses:
         key, version = loss.intent.key, loss.intent.version
         if version in unended and ((row := found.get(version)) or loss.certain):
             missed.newest[key], head = version, heads.get(key, 0)
             if row and head < version and (row.deleted or len(missed.unchanged) < _MOST_REPLAYED):
                 missed.unchanged[row] = head
+                missed.adds_rows |= not row.deleted and (key not in here or here[key].deleted)
             else:
                 missed.is_whole = False
 
