@@ -6,7 +6,7 @@
 
 **Cause.** The abort forgot an upload that a completion already held.
 
-**Fix.** Both end an upload under its lock, and look for it again once they have that. After a completion of unknown outcome, only the same completion may end it.
+**Fix.** Both end an upload under its lock, and look for it again once they have that. After a completion of unknown outcome, only the same completion may end it. A second independent check showed that a resent abort got 404, so the gateway remembers its latest aborts.
 
 **Cost.** An abort waits for a completion that is under way.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The listing left out empty objects that end in a slash. Only ETags were compared.
 
-**Fix.** Markers are copied, and given back. A file that is already copied has its headers compared. The date alone would not do: it misses a change within the same second. It spares the request only once the first copy is finished.
+**Fix.** Markers are copied, and given back. A file that is already copied has its headers compared. The date alone would not do: it misses a change within the same second. It spares the request only once the first copy is finished. A second independent check found the same fault in guards after `adopt --remove`, so they make the same comparison.
 
 **Cost.** One HEAD for each copied file in each listing of a first copy, and one for each file that is given back.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Only the probes asked the cache, and they believed the gateway's memory of having emptied it.
 
-**Fix.** The gateway tries the cache and its right to `FLUSHDB` each second and at each roll call, and tells the controllers. Each probe reads the marker.
+**Fix.** The gateway tries the cache and its right to `FLUSHDB` each second and at each roll call, and tells the controllers. Each probe reads the marker. A second independent check showed that the right to `SET` must be tried too, and that `FLUSHDB` empties only one node of a cluster. A cluster now refuses both scripts.
 
 **Cost.** A probe waits up to 0.25 s for the cache.
 

@@ -381,6 +381,10 @@ async def test_headers_that_old_code_replaces_are_followed(app, old):
     app.must("adopt")
     async with app.guard() as opened:
         assert (await opened.get("media", "retyped")).original.headers["Content-Type"] == "text/plain"
+    app.must("adopt", "--remove")
+    old.put("retyped", b"<b>", ContentType="text/x-later")
+    async with app.guard() as opened:
+        assert (await opened.get("media", "retyped")).original.headers["Content-Type"] == "text/x-later"
 
 
 async def test_a_corrected_prefix_has_a_first_copy_of_its_own(app, old):

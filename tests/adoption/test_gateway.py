@@ -260,17 +260,18 @@ async def test_a_migration_runs_at_the_standby_and_then_at_the_writer_and_counts
     assert await app.agree("roles", "staff_teams") == ["(1,1)", f"({role},editor)"]
 
 
-def test_no_switch_goes_to_a_site_whose_cache_cannot_be_emptied(app, gateways):
+@pytest.mark.parametrize("denied", ["flushdb", "set"])
+def test_no_switch_goes_to_a_site_whose_cache_cannot_be_emptied(app, gateways, denied):
     def is_ready():
         return app.must("status")["sites"][app.standby]["ready"]
 
     with redis.Redis.from_url(cache_url(app.lab, app.standby)) as cache:
         wait_for(app.lab.folder, "a ready site", is_ready)
-        cache.execute_command("ACL", "SETUSER", "default", "-flushdb")
+        cache.execute_command("ACL", "SETUSER", "default", f"-{denied}")
         try:
             assert "application's cache" in app.must_refuse("switch", "--to", app.standby)
         finally:
-            cache.execute_command("ACL", "SETUSER", "default", "+flushdb")
+            cache.execute_command("ACL", "SETUSER", "default", f"+{denied}")
     wait_for(app.lab.folder, "a ready site", is_ready)
 
 

@@ -303,6 +303,12 @@ def test_an_abort_and_a_completion_exclude_each_other(media):
         assert ends in [(None, "NoSuchUpload", 3), ("NoSuchUpload", None, len(LARGE))]
 
 
+def test_a_resent_abort_gets_its_first_answer(app, media):
+    url = f"{media.url}/media/aborted?uploadId={media.create_multipart_upload('aborted')['UploadId']}"
+    headers, _ = sign(app.lab, "DELETE", url, "UNSIGNED-PAYLOAD", {"amz-sdk-invocation-id": "an abort"})
+    assert [send(app.lab, "DELETE", url, headers)[0] for _ in range(2)] == [204, 204]
+
+
 def test_a_resent_copy_tells_of_the_bytes_that_it_stored(app, media):
     def copy(attempt):
         url, headers = f"{media.url}/media/moved%20to", {"x-amz-copy-source": "media/mover"}

@@ -97,13 +97,10 @@ class FirstCopy:
         return sums
 
     async def _has_new_headers(self, item: Listed, file: File) -> bool:
-        """An ETag does not cover them, and a date shows no change that came within its second."""
-        if not (dated := [agreed for agreed in file.agreed if agreed.modified]):
+        """A date shows no change that came within its second."""
+        if self._finished and any(agreed.modified == int(item.modified) for agreed in file.agreed):
             return False
-        if self._finished and any(agreed.modified == int(item.modified) for agreed in dated):
-            return False
-        found = await self._bucket.describe(item.name)
-        return bool(found and all(agreed.headers != found.headers for agreed in dated))
+        return await self._bucket.has_new_headers(item, file.agreed)
 
     async def _follow(self, item: Listed, file: File | None) -> None:
         """For an object that is not the one on record."""

@@ -19,6 +19,8 @@ from siteswitch.stores.base import StoreError
 log = logging.getLogger(__name__)
 
 MARKER = "siteswitch:era"
+_KEYS = [MARKER, "siteswitch:no cluster"]
+"""They are in two slots, so a cluster refuses both scripts. `FLUSHDB` would empty only one of its nodes."""
 _EMPTY_ONCE = """
     if redis.call('GET', KEYS[1]) == ARGV[1] then return 0 end
     redis.call('FLUSHDB', 'ASYNC')
@@ -26,8 +28,10 @@ _EMPTY_ONCE = """
     return 1"""
 _MAY_EMPTY = """
     redis.call('GET', KEYS[1])
-    local refusal = redis.pcall('FLUSHDB', 'NO-SUCH-OPTION')
-    if refusal.err and not string.find(refusal.err, 'syntax error') then return refusal end"""
+    for _, command in ipairs({{'FLUSHDB', 'NO-SUCH-OPTION'}, {'SET', KEYS[1], '', 'NO-SUCH-OPTION'}}) do
+        local refusal = redis.pcall(unpack(command))
+        if refusal.err and not string.find(refusal.err, 'syntax error') then return refusal end
+    end"""
 """A server looks at a command's options only once it has allowed the command."""
 _ANSWER_S = 2.0
 _PROBE_S = 0.25
@@ -68,7 +72,7 @@ class CacheEmptyingGuard(Guard):
 
     async def _empty_once(self) -> None:
         """The marker spares it from being emptied again by each of the site's gateways, and at each of their starts."""
-        if await self._cache.register_script(_EMPTY_ONCE)([MARKER], [era := self._viewer.era]):
+        if await self._cache.register_script(_EMPTY_ONCE)(_KEYS, [era := self._viewer.era]):
             log.info("emptied the application's cache")
         self._emptied_in = era
 
@@ -80,7 +84,7 @@ class CacheEmptyingGuard(Guard):
 
     async def _try_cache(self) -> None:
         try:
-            await self._cache.register_script(_MAY_EMPTY)([MARKER])
+            await self._cache.register_script(_MAY_EMPTY)(_KEYS)
         except RedisError as error:
             raise StoreError(str(error)) from error
 

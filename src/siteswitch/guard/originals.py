@@ -58,13 +58,13 @@ class Originals:
                 return
             beacons = await self._beacons_of(kind, state.adoptions.generation)
             head = (await stores.heads([key])).get(key)
-            etags = await self._etags(head) if head and head.version <= beacons.given_back else []
+            agreed = await self._agreed(head) if head and head.version <= beacons.given_back else []
             copy_was_given_up = head and await self._was_copy_given_up(head)
         try:
             if not head or copy_was_given_up:
                 await self._fetch(key, head.version if head else 0)
-            elif etags:
-                await self._follow(head, etags, to_write=to_write)
+            elif agreed:
+                await self._follow(head, agreed, to_write=to_write)
             elif not (to_write or beacons.finished or beacons.given_back) and predates_records(head, state):
                 await self._expect_object(key)
         except Archived as error:
@@ -115,18 +115,18 @@ class Originals:
             known = self._beacons[kind] = now, await read_beacons(self._site, kind)
         return known[1]
 
-    async def _etags(self, head: Head) -> list[str]:
+    async def _agreed(self, head: Head) -> list[Original]:
         """What the bucket had when `adopt --remove` left the key so. The bucket has been in use since."""
-        return [one.etag for version, one in await self._records(head.key) if version == head.version]
+        return [one for version, one in await self._records(head.key) if version == head.version]
 
     async def _expect_object(self, key: Key) -> None:
         if not await self.buckets[key[0]].find(key[1]):
             raise Missing("The file is from before an upgrade, and its old bucket lacks it. Run `siteswitch adopt`.")
 
-    async def _follow(self, head: Head, etags: list[str], *, to_write: bool) -> None:
+    async def _follow(self, head: Head, agreed: list[Original], *, to_write: bool) -> None:
         """A read deletes nothing: only `adopt` can tell a deleted object from a bucket that was emptied by mistake."""
-        listed = await self.buckets[head.key[0]].find(head.key[1])
-        if listed and listed.etag not in etags:
+        listed = await (bucket := self.buckets[head.key[0]]).find(head.key[1])
+        if listed and (all(listed.etag != one.etag for one in agreed) or await bucket.has_new_headers(listed, agreed)):
             await self._fetch(head.key, head.version)
         elif not listed and not head.deleted:
             if not to_write:

@@ -6,7 +6,7 @@ ASCII. So these requests are made without it.
 
 import asyncio
 import re
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Mapping, Sequence
 from datetime import datetime
 from email.utils import mktime_tz, parsedate_tz
 from functools import cached_property
@@ -117,6 +117,12 @@ class ExactBucket:
                 return self._original(response)
         except Rejected:
             return None
+
+    async def has_new_headers(self, item: Listed, agreed: Sequence[Original]) -> bool:
+        """An ETag does not cover them. A record with no date may not have the bucket's own."""
+        dated = [one for one in agreed if one.modified]
+        found = await self.describe(item.name) if dated else None
+        return bool(found and all(one.headers != found.headers for one in dated))
 
     async def can_create(self, name: str, size: int) -> bool:
         """Whether no store would put it in place of another object."""

@@ -268,8 +268,10 @@ class Operations:
         return await self._at_length(call, "CompleteMultipartUploadResult", complete())
 
     async def abort_upload(self, call: Call, body: Intake) -> web.StreamResponse:
-        async with self._uploads.to_end(call.query["uploadId"], call.key):
-            return web.Response(status=204)
+        if (once := tries.idempotency_key(call, name := call.query["uploadId"])) not in self._uploads.aborts:
+            async with self._uploads.to_end(name, call.key):
+                self._uploads.aborts.extend([once] if once else [])
+        return web.Response(status=204)
 
     async def _at_length(self, call: Call, result: str, work: Coroutine[Any, Any, Fields]) -> web.StreamResponse:
         """As S3 does, it keeps a client waiting with 200 and blanks, and then sends the result or an error."""

@@ -5,6 +5,7 @@ import hashlib
 import os
 import secrets
 import tempfile
+from collections import deque
 from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
@@ -90,6 +91,8 @@ def etag_of(named: Sequence[tuple[int, str]]) -> str:
 class Uploads:
     def __init__(self) -> None:
         self._open: dict[str, Upload] = {}
+        self.aborts: deque[str] = deque(maxlen=_MOST_OPEN)
+        """The idempotency keys of the latest, for clients that missed the answer."""
 
     def begin(self, upload: Upload) -> str:
         if len(self._open) >= _MOST_OPEN:

@@ -3,23 +3,32 @@
 `freshness` finds a loss that the report omits. This module finds one that the report lists.
 """
 
+import math
+
 from siteswitch_lab.judge.history import Failover, History
 from siteswitch_lab.judge.record import parse_version
 from siteswitch_lab.judge.verdicts import FRESH_READS, Ledger
 
 
 def check(history: History, ledger: Ledger) -> None:
-    if history.rows_went_back:
-        return
     for failover in history.failovers:
-        if not failover.step.result.get("complete"):
-            return  # Any later report may list again what this one lost.
-        _check(history, failover, ledger)
+        if failover.step.result.get("complete"):
+            _check(history, failover, ledger)
+
+
+def _exempt_until(history: History, failover: Failover) -> float:
+    """A put may be lost if a report was incomplete, or a database went backwards, after it."""
+    incomplete = [other.step for other in history.failovers if not other.step.result.get("complete")]
+    disks = (step for step in history.record.steps if step.name in ("wipe", "restore"))
+    rows = [step for step in disks if any("-rows-" in name or "-" not in name for name in step.args)]
+    return max((step.end for step in (*incomplete, *rows) if step.start < failover.step.end), default=-math.inf)
 
 
 def _check(history: History, failover: Failover, ledger: Ledger) -> None:
+    since = _exempt_until(history, failover)
     for key, key_history in history.keys.items():
-        carried = {put.version for put in key_history.acknowledged if put.carried and failover.exposes(put.version)}
+        puts = (put for put in key_history.acknowledged if put.carried and put.sent > since)
+        carried = {put.version for put in puts if failover.exposes(put.version)}
         line = failover.lines.get(key)
         # A page also dangles for want of a file that it lists, which may be bare.
         losses = ("lost", "maybe_lost") if key[0] == "page" else ("lost", "maybe_lost", "dangling")
