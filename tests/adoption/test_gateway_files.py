@@ -11,6 +11,7 @@ import random
 import runpy
 import subprocess
 import threading
+import time
 import zlib
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
@@ -118,7 +119,7 @@ def media(app):
     runpy.run_path(str(ON_LAB))["prepare"](app.lab)
     old = in_store(app.lab, "east", "uploads")
     old.put_object("old/small", Body=b"old", ContentType="text/x-old", Metadata={"by": "ada"})
-    old.put_object("old/large", Body=LARGE)
+    old.put_object("old/large", Body=LARGE, WebsiteRedirectLocation="/elsewhere")
     app.configure(ADOPT + gateways.settings(app.lab))
     with contextlib.ExitStack() as stack:
         for site in SITES:
@@ -390,6 +391,28 @@ def test_some_order_explains_the_answers_to_clients_that_race_and_resend(app, me
         calls = [call for own in threads.map(client, range(4)) for call in own]
     assert sum(call.answer == UNKNOWN for call in calls) < 5
     assert has_an_order(calls), sorted(calls, key=lambda call: call.start)
+
+
+@pytest.mark.long
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/stalled-put-keeps-its-date.md")
+def test_a_put_that_waited_for_the_store_gets_no_older_date(app, media):
+    def put(name, body):
+        media.put_object(name, Body=body)
+        return name, media.head_object(name)["LastModified"]
+
+    with ThreadPoolExecutor(20) as threads:
+        app.lab.pause("east-blobs-0")
+        puts = []
+        for second in range(4):
+            puts += [threads.submit(put, f"dated/{n}", b"%d" % second * 400_000) for n in range(5)]
+            time.sleep(1.05)
+        app.lab.resume("east-blobs-0")
+    assert all(media.head_object(name)["LastModified"] >= seen for name, seen in (put.result() for put in puts))
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/adopt-drops-redirects.md")
+def test_an_adopted_file_keeps_its_redirect(media):
+    assert media.head_object("old/large").get("WebsiteRedirectLocation") == "/elsewhere"
 
 
 def test_a_put_of_a_range_changes_nothing(app, media):
