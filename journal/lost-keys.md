@@ -9,6 +9,7 @@ A backup tool copied the older version over the last copy of the newer one. And 
 
 A key is lost while a put above its head is lost, may have been acknowledged, and has no finding that has ended. guard/lost.py is the only place that says so.
 A put with no outcome counts only if a failover may have voided that outcome.
+At first that meant any put below a void. The drill `two-places-lost` then found a key withheld, and in no report, for a put that an earlier restart had settled.
 
 ## What was weighed
 

@@ -8,6 +8,7 @@ import pytest
 from steps import FILE, PAGE, until
 from test_carried import BARE, CARRYING, offences
 from test_one_bad_shard import BAD
+from test_rebooted_keepers import power_cut_under_a_put
 
 from siteswitch.guard import Condition, Missing
 from siteswitch.protocol.cases import Finding
@@ -142,6 +143,19 @@ async def lose_an_edit(ending, scene):
 @pytest.mark.parametrize("ending", ["given up", "deleted", "resent", "written again"])
 def test_a_key_whose_newest_write_is_lost_is_unavailable_until_it_is(ending):
     assert offences(partial(lose_an_edit, ending)) == []
+
+
+async def go_on_alone_after_a_power_cut(scene):
+    older = await scene.put()
+    async with power_cut_under_a_put(scene, "east", "west", "witness", **BARE):
+        pass
+    with scene.faults.stopped("east", "witness"):
+        await scene.operator.order(ALONE)
+        assert (states(scene), await scene.shown()) == (["open"], older.version)
+
+
+def test_an_incomplete_failover_withholds_no_key_for_a_put_that_was_settled_before():
+    assert offences(go_on_alone_after_a_power_cut) == []
 
 
 async def rejoin_with_unseen_deletes_of_rows(scene):

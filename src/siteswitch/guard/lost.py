@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from siteswitch.guard.collected import no_head
 from siteswitch.guard.errors import Missing
+from siteswitch.protocol.cases import DAMAGE
 from siteswitch.protocol.journal import Intent, Loss
 from siteswitch.protocol.keys import Head, Key, Write
 from siteswitch.protocol.lost_writes import dossiers
@@ -56,6 +57,10 @@ async def _lost(stores: Stores, shard: int, heads: dict[Key, Head]) -> dict[Key,
     if not (puts := [loss.intent for loss in losses if not loss.intent.deleted and may_be_acknowledged(loss)]):
         return {}
     known = dossiers(await stores.findings_of(list({put.key: None for put in puts})))
+    # One that was in flight as its database restarted was settled then, so no failover has voided its outcome.
+    certain = {loss.intent.version for loss in losses if loss.certain}
+    restarted = {put.version for put in puts for f in known[put.key].of_write(put.version) if f.operation == DAMAGE}
+    puts = [put for put in puts if put.version in certain or put.version not in restarted]
     ended = {end.version for end in await rows.ends([put.version for put in puts])}
     ended |= {put.version for put in puts if any(f.state != "open" for f in known[put.key].of_write(put.version))}
     if cleared := list({put.key: None for put in puts if put.version in ended}):
