@@ -9,6 +9,7 @@ import sys
 import asyncpg
 import pytest
 
+from siteswitch.protocol.proofs import Proofs
 from siteswitch_lab import configs
 from siteswitch_lab.lab import Lab
 
@@ -392,3 +393,13 @@ async def test_a_table_whose_owner_may_not_run_its_checks_is_not_adopted(app):
            CREATE TABLE app_closed (id int PRIMARY KEY CHECK (closed(id))); ALTER TABLE app_closed OWNER TO shop"""
     )
     assert "its owner may not use" in str(app.must("adopt", outcome="refused"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A role that can dump the database reads the secret.")
+async def test_a_role_that_only_dumps_the_database_cannot_pass_for_the_guard(app):
+    await app.sql(app.writer, "ALTER ROLE reporter BYPASSRLS; REVOKE pg_write_all_data FROM reporter")
+    async with session(app, "reporter") as connection:
+        secret = await connection.fetchval("SELECT secret FROM siteswitch_tables.guard_secret")
+        await connection.execute("BEGIN")
+        proofs = Proofs(secret, await connection.fetchval("SELECT siteswitch_tables.challenge()"))
+        assert await attempt(connection, f"SELECT siteswitch_tables.note_files('[]', {proofs.of('note')})") is None
