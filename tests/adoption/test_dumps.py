@@ -102,12 +102,53 @@ async def test_a_table_that_is_made_anew_takes_no_commit(app):
             with pytest.raises(guard.Unavailable, match="remade has been made anew"):
                 async with opened.transaction(connection):
                     await connection.execute("INSERT INTO remade VALUES (1)")
+    async with app.guard() as opened, app.connect() as connection:
+        with pytest.raises(guard.Unavailable, match="remade has been made anew"):
+            async with opened.transaction(connection):
+                await connection.execute("INSERT INTO items SELECT count(*) FROM remade")
     app.must("adopt", "--remove", "remade")
     await app.write("INSERT INTO remade VALUES (1)")
 
 
+async def test_a_dump_from_before_a_cascade_was_added_takes_no_delete(app):
+    async def adopted():
+        return app.adopt()["outcome"] == "done"
+
+    async def is_refused_for_the_change():
+        async with app.guard() as opened, app.connect() as connection:
+            with pytest.raises(guard.Unavailable) as raised:
+                async with opened.transaction(connection):
+                    await connection.execute("DELETE FROM tree WHERE id = 1")
+        return "before a change to tree" in str(raised.value)
+
+    cascade = "ALTER TABLE tree ADD FOREIGN KEY (parent) REFERENCES tree ON DELETE CASCADE"
+    await app.everywhere("CREATE TABLE tree (id int PRIMARY KEY, parent int)")
+    app.configure('\n[adopt]\ntables = ["items", "tree"]\n')
+    app.must("adopt")
+    dump = await asyncio.to_thread(run, app, app.writer, "pg_dump", "-Fc")
+    await app.everywhere(cascade)
+    app.must("adopt")
+    await app.write("INSERT INTO tree VALUES (1, NULL), (2, 1)")
+    await app.agree("tree")
+    await restore(app, app.writer, dump)
+    await app.until(is_refused_for_the_change, 180)
+    await app.sql(app.writer, cascade)
+    await app.until(adopted, 180)
+    await app.write("DELETE FROM tree WHERE id = 1")
+    assert await app.agree("tree") == []
+
+
+async def test_a_migration_beside_a_restore_of_another_table_stops_no_commit(app):
+    await app.everywhere("ALTER TABLE tree ADD COLUMN label text")
+    async with app.connect() as restoring:
+        await restoring.execute("SET application_name = pg_restore")
+        await app.write("INSERT INTO tree VALUES (3)")
+    app.must("adopt")
+    app.must("adopt", "--remove", "tree")
+
+
 async def test_a_dump_from_before_a_table_was_made_is_restored_by_the_runbook_s_steps(app):
-    later = "CREATE TABLE later (name text PRIMARY KEY REFERENCES items)"
+    later = "CREATE TABLE later (name text PRIMARY KEY REFERENCES items ON DELETE CASCADE)"
     dump = await asyncio.to_thread(run, app, app.writer, "pg_dump", "-Fc")
     await app.everywhere(later)
     app.configure('\n[adopt]\ntables = ["items", "later"]\n')
@@ -116,6 +157,10 @@ async def test_a_dump_from_before_a_table_was_made_is_restored_by_the_runbook_s_
     await app.agree("later")
 
     await app.sql(app.writer, "DROP TABLE later")
+    async with app.guard() as opened, app.connect() as connection:
+        with pytest.raises(guard.Unavailable, match="later has been dropped"):
+            async with opened.transaction(connection):
+                await connection.execute("DELETE FROM items WHERE name = 'kept'")
     await restore(app, app.writer, dump)
     await app.sql(app.writer, later)
 

@@ -23,6 +23,9 @@ async def ask_the_old_site(world, clients, faults, operator):
     assert await known() == (None, False)
     world.start("west-controller-0")
     assert await known() == (0, True)
+    servers = world.storage.sites["west"].servers
+    with faults.hung(servers["rows"] + servers["casebook"]):
+        assert await known() == (None, False)
 
 
 async def give_up_after_an_audit(world, clients, faults, operator):

@@ -5,6 +5,7 @@ import json
 from functools import partial
 
 import pytest
+from msgspec.structs import replace
 from steps import until, write
 
 from siteswitch.config import Hook
@@ -116,6 +117,36 @@ async def lose_the_new_site_before_it_releases(world, clients, faults, operator)
     world.config.hooks.clear()
 
 
+async def lose_touch_with_a_rehearsal(world, clients, faults, operator):
+    log = install(world, hold=("pause", 8, True, 0), release=("resume", 0, True, 0))
+    world.config.hooks["hold"] = replace(world.config.hooks["hold"], timeout_s=10)
+    order = asyncio.create_task(operator.order(Rehearse("west")))
+    await until(lambda: log)
+    await asyncio.sleep(1)
+    with faults.stopped("west"):
+        await asyncio.sleep(9)
+        log.clear()
+        await asyncio.sleep(10)
+        assert log == [("release", "east")]
+    await order
+    world.config.hooks.clear()
+
+
+async def restart_the_controller_without_its_database(world, clients, faults, operator):
+    log = install(world, hold=("pause", 3, True, 0), release=("resume", 0, True, 0))
+    order = asyncio.create_task(operator.order(Switch("west")))
+    await until(lambda: log)
+    await asyncio.sleep(1)
+    servers = world.storage.sites["west"].servers
+    with faults.hung(servers["rows"] + servers["casebook"]):
+        world.kill("west-controller-0")
+        world.start("west-controller-0")
+        await asyncio.sleep(20)
+        assert log[-1] == ("release", "east")
+    await order
+    world.config.hooks.clear()
+
+
 async def rehearse_as_a_dry_run(world, clients, faults, operator):
     log = install(world, hold=("pause", 0, True, 0), release=("resume", 0, True, 0))
     assert ((await operator.order(Rehearse("west", dry_run=True))).outcome, log) == ("done", [])
@@ -166,6 +197,8 @@ async def rehearse_a_failing_hook(world, clients, faults, operator):
         rehearse_a_slow_release,
         lose_a_rehearsal_s_controller,
         lose_the_new_site_before_it_releases,
+        lose_touch_with_a_rehearsal,
+        restart_the_controller_without_its_database,
         rehearse_as_a_dry_run,
         refuse_a_move_at_a_site_that_is_cut_off,
     ],

@@ -515,6 +515,28 @@ def test_a_site_that_dies_as_it_shares_the_first_key_can_open_what_the_other_sea
     run(script)
 
 
+def test_a_failover_from_before_the_first_key_does_not_stop_transactions_until_the_old_site_returns(monkeypatch):
+    async def script(world, clients, faults, operator):
+        [east] = world.storage.sites["east"].rows
+        with faults.stopped("east"):
+            assert (await operator.order(Failover("west"))).outcome == "done"
+            upgraded.append(True)
+            await asyncio.sleep(15)
+            transaction = await transact(world, "west-web-0", ["row-0", "row-1"])
+            assert transaction.outcome == "acknowledged"
+        await asyncio.sleep(10)
+        assert (await operator.order(Failover("east"))).complete
+        assert all(east.head(row.key).version == row.version for row in transaction.revisions)
+
+    async def only_once_upgraded(site):
+        if upgraded:
+            await share_keys(site)
+
+    upgraded = []
+    monkeypatch.setattr(auditor, "share_keys", only_once_upgraded)
+    run(script)
+
+
 def test_status_counts_the_rows_that_the_standby_has_yet_to_apply_but_none_as_at_risk(monkeypatch):
     async def script(world, clients, faults, operator):
         async def figures():

@@ -255,8 +255,7 @@ class Controller:
                 async with asyncio.timeout(0.2):
                     latest = await self.watch(status.operation.id, 0, 0)
                     status.operation = latest if latest and latest.outcome is None else None
-        theirs = self._site.config.places[self._site.peer_name].controllers
-        if not (self._is_confirmed_writer() or any(map(self._colleagues.answers, theirs))):
+        if not (self._is_confirmed_writer() or await self._colleagues.has_peers_records()):
             status.open_findings = status.conflicts = None
         status.advice = advise(status)
         return status

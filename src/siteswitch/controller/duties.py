@@ -4,6 +4,8 @@ It follows from the operation's record, which is left as it is: only the other s
 """
 
 import asyncio
+import copy
+import math
 
 from siteswitch.controller import hooks
 from siteswitch.operations.colleagues import Colleagues
@@ -12,6 +14,7 @@ from siteswitch.operations.moves import await_scribe
 from siteswitch.operations.run import Run, notable, site_running
 from siteswitch.protocol.messages.moves import Inquire
 from siteswitch.protocol.operations import Operation, Rehearse, Switch
+from siteswitch.runtime import clock
 from siteswitch.runtime.retry import repeat
 from siteswitch.site import Site
 
@@ -21,7 +24,8 @@ _ASK_S, _AGAIN_S = 1.5, 0.3
 class Duties:
     def __init__(self, site: Site, colleagues: Colleagues, jobs: Jobs) -> None:
         self._site, self._colleagues, self._jobs = site, colleagues, jobs
-        self._released: set[str] = set()
+        self._release_at: dict[str, float] = {}
+        """For each operation whose requests have been released, when to do so again."""
 
     def start(self) -> None:
         self._site.tasks.spawn(repeat("releasing held requests", self._release_requests, 1))
@@ -31,17 +35,20 @@ class Duties:
         return [op for op in await notable(self._site) if isinstance(op.order, Switch | Rehearse) and not op.outcome]
 
     async def _release_requests(self) -> None:
-        site, theirs = self._site, self._site.config.places[self._site.peer_name].controllers
+        site = self._site
         hooked = any("resume" in hook.when for hook in site.config.hooks.values())
-        if not hooked or any(map(self._colleagues.answers, theirs)) or not self._colleagues.leads():
+        if not hooked or self._colleagues.peer_can_act() or not self._colleagues.leads():
             return
         unfinished = await self._unfinished()
         if any(site_running(site, operation) == site.name for operation in unfinished):
             return  # That one may be holding requests now.
         for operation in unfinished:
-            if operation.id not in self._released and await self._is_past_its_pause(operation):
-                await hooks.fire(Run(site, operation, self._colleagues), ("resume",))
-                self._released.add(operation.id)
+            if clock.now() >= self._release_at.get(operation.id, 0) and await self._is_past_its_pause(operation):
+                # The hooks of a frozen controller may still take effect, until their time is up.
+                again = operation.id not in self._release_at and isinstance(operation.order, Rehearse)
+                again_at = clock.now() + hooks.longest_s(site.config, ("before", "pause")) if again else math.inf
+                await hooks.fire(Run(site, copy.deepcopy(operation), self._colleagues), ("resume",))
+                self._release_at[operation.id] = again_at
 
     async def _is_past_its_pause(self, operation: Operation) -> bool:
         """A switch that has moved nothing is taken over and aborted instead: see `orphans.py`."""

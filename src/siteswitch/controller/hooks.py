@@ -15,7 +15,7 @@ from itertools import product
 import aiohttp
 import msgspec
 
-from siteswitch.config import ConfigError, Hook
+from siteswitch.config import Config, ConfigError, Hook
 from siteswitch.operations.run import Ended, Run
 from siteswitch.protocol import operations
 from siteswitch.protocol.operations import HookResult, Moment
@@ -82,6 +82,12 @@ async def fire(run: Run, moments: tuple[Moment, ...], ending: Ended | None = Non
                     group.create_task(_call(hook, _event(run, when, ending), result, timeout_s))
                     run.touch()
     return not _failures(run, moments)
+
+
+def longest_s(config: Config, moments: tuple[Moment, ...]) -> float:
+    """How long one of these hooks can run on after its controller has frozen."""
+    limits = [hook.timeout_s for hook in config.hooks.values() if set(hook.when) & set(moments)]
+    return max(limits, default=0) + _WATCHDOG_SLACK_S
 
 
 def _failures(run: Run, moments: tuple[Moment, ...]) -> list[str]:

@@ -56,8 +56,8 @@ class Orphans:
 
     async def _end_lost_switches(self) -> None:
         """Those to the other site, if none of its controllers is left to say that they have aborted."""
-        site, theirs = self._site, self._site.config.places[self._site.peer_name].controllers
-        if not site.journal.tips or any(map(self._colleagues.answers, theirs)) or not self._colleagues.leads():
+        site = self._site
+        if not site.journal.tips or self._colleagues.peer_can_act() or not self._colleagues.leads():
             return
         for operation in await notable(site):
             unfinished = isinstance(operation.order, operations.Switch) and not operation.outcome

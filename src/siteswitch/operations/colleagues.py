@@ -1,6 +1,8 @@
 """The other controllers: which of them answer, and the swapping of casebooks with the other site."""
 
 import asyncio
+import contextlib
+import math
 from functools import partial
 
 from siteswitch.network.calls import NotDelivered, Unreachable
@@ -10,6 +12,7 @@ from siteswitch.protocol.messages.auditors import Ping
 from siteswitch.protocol.messages.controllers import Changes, Sync
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
+from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import repeat
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
@@ -18,6 +21,7 @@ from siteswitch.stores.casebooks import held_back, passed_over, skipping
 
 CHANGES = 10_000
 _SILENT_S = 2.0
+_UNREAD_S = 5.0
 
 
 class Partly(StoreError):
@@ -36,6 +40,8 @@ class Colleagues:
         self._pulling = asyncio.Lock()
         self._cursor = ""
         self._distrusted: Version = 0
+        self._pulled_at, self._read_at = -math.inf, clock.now()
+        """When all the other site's records were last copied, and when any were."""
 
     def start(self) -> None:
         for place in self._site.config.places.values():
@@ -45,13 +51,21 @@ class Colleagues:
 
     async def _ping(self, name: str) -> None:
         asked_at = clock.now()
-        self._heard[name] = asked_at, await self._site.network.call(name, Ping(), _SILENT_S)
+        running = await self._site.network.call(name, Ping(), _SILENT_S)
+        if not (self.answers(name) and self.leads()):  # Nobody has tried to read the records so far.
+            self._read_at = clock.now()
+        self._heard[name] = asked_at, running
 
     def answers(self, controller: str) -> bool:
         return controller in self._heard and clock.now() - self._heard[controller][0] < _SILENT_S
 
     def runs(self, controller: str, operation: str) -> bool:
         return self.answers(controller) and operation in self._heard[controller][1]
+
+    def peer_can_act(self) -> bool:
+        """One of its controllers runs an operation, or can read the records from which it would take one over."""
+        theirs = filter(self.answers, self._site.config.places[self._site.peer_name].controllers)
+        return any(self._heard[name][1] or clock.now() - self._read_at < _UNREAD_S for name in theirs)
 
     def reachable(self, site: str) -> bool:
         place, tips = self._site.config.places[site], self._site.journal.tips
@@ -92,6 +106,7 @@ class Colleagues:
             while True:
                 asked = skipping(self._cursor, unstored, len(self._site.stores.cells))
                 cursor, operations, findings = await self.call_peer(Changes(asked), 10.0)
+                self._read_at = clock.now()
                 for operation in operations:
                     await self._casebook.save(operation)
                 unstored |= await self._record(findings)
@@ -102,6 +117,20 @@ class Colleagues:
             raise Partly(
                 f"one of {self._site.name if unstored else self._site.peer_name}'s databases does not answer", cells
             )
+        self._pulled_at = clock.now()
+
+    async def has_peers_records(self) -> bool:
+        """Whether they were copied just now. A controller that answers may be unable to read them."""
+        if clock.now() - self._pulled_at > _SILENT_S:
+            with contextlib.suppress(*FAULTS):
+                async with asyncio.timeout(_SILENT_S / 2):
+                    await asyncio.shield(self._site.tasks.spawn(self._pull_unless_busy()))
+        return clock.now() - self._pulled_at <= _SILENT_S
+
+    async def _pull_unless_busy(self) -> None:
+        if not self._pulling.locked():
+            with contextlib.suppress(*FAULTS):
+                await self.pull()
 
     async def _record(self, findings: list[Finding]) -> set[int]:
         """Returns the cells that failed to."""

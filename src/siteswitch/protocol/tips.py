@@ -29,6 +29,12 @@ def decisive(places: quorum.Places, tips: Tips) -> bool:
     return quorum.is_quorum(places, state.voters if state else tuple(places), voters)
 
 
+def include_a_lone_site(places: quorum.Places, tips: Tips) -> bool:
+    """Whether the latest epoch among these has one voter, and these are a quorum of it."""
+    state = newest(tips).state if tips else None
+    return state is not None and state.alone and quorum.is_quorum(places, state.voters, voting(tips))
+
+
 def can_vouch(places: quorum.Places, keeper: str, tips: Tips) -> bool:
     """Whether these peers know all that the keeper may have forgotten. Its whole place may have gone back with it."""
     [neighbours] = (names for names in places.values() if keeper in names)

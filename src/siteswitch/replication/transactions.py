@@ -1,5 +1,6 @@
 """Applies the transactions of adopted tables from the journal: each one whole, and in the journal's order."""
 
+import contextlib
 from collections.abc import Sequence
 
 from siteswitch.protocol.holes import as_hole
@@ -10,6 +11,7 @@ from siteswitch.protocol.versions import Version
 from siteswitch.replication.adoptions import take_numbers
 from siteswitch.replication.trust import watch
 from siteswitch.runtime import sealing
+from siteswitch.runtime.faults import FAULTS
 from siteswitch.site import Site
 from siteswitch.stores.carrying import can_carry, carrying
 
@@ -53,16 +55,27 @@ async def _stop_serving(site: Site, lacking: Sequence[Intent], through: Version)
 async def share_keys(site: Site, shard: int = 0) -> None:
     """Gives this site the other's sealing keys. The writer makes the first, which both have before either uses it.
 
-    That goes for a fenced site too, since a failover may choose it before it has rejoined.
+    That goes for a fenced site too, since a failover may choose it before it has rejoined. But if a failover came
+    before the first key, as under release 0.3.0, nothing waits for that site. It gets the key once it answers.
     """
     if not can_carry(site.stores):
         return
     own, theirs, state = carrying(site.stores, shard), carrying(site.peer, shard), site.journal.state
     standing = state.sites[site.peer_name].standing
-    if standing == "fenced" and sealing.agreed(await own.sealing_keys()):
+    if standing == "fenced" and (key := sealing.agreed(keys := await own.sealing_keys())):
+        if not sealing.is_shared(keys):
+            with contextlib.suppress(*FAULTS):
+                await theirs.sealing_keys([key])
+                await own.sealing_keys([sealing.delivered(key)])
         return
     beside = standing != "abandoned"
-    keys = await own.sealing_keys(held := await theirs.sealing_keys() if beside else [])
+    try:
+        held = await theirs.sealing_keys() if beside else []
+    except FAULTS:
+        if standing != "fenced":
+            raise
+        beside, held = False, []
+    keys = await own.sealing_keys(held)
     if (key := sealing.agreed(keys)) in held and not sealing.is_shared(keys):
         await own.sealing_keys([sealing.delivered(key)])
     if not sealing.agreed(keys) and state.writer == site.name:

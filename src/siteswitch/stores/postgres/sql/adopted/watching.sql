@@ -22,6 +22,11 @@ BEGIN
         SELECT jsonb_build_object(
             'shape', md5(of::text || THE SHAPE::text), 'policies', md5(THE POLICIES::text), 'key', c.key, 'table', t.oid,
             'columns', c.numbers, 'key_columns', c.key_numbers,
+            'rules', ARRAY(SELECT conname::text FROM pg_constraint WHERE conrelid = of
+                           UNION SELECT tgname FROM pg_trigger WHERE tgrelid = of AND NOT tgisinternal
+                           UNION SELECT indexrelid::regclass::text FROM pg_index WHERE indrelid = of AND indisunique),
+            'cascades_from', ARRAY(SELECT confrelid::regclass::text FROM pg_constraint WHERE conrelid = of
+                                   AND (confdeltype IN ('c', 'n', 'd') OR confupdtype IN ('c', 'n', 'd'))),
             'storage', jsonb_build_object('file', relfilenode, 'columns', c.changes, 'key_columns', c.key_changes))
         FROM pg_class t, LATERAL (
             SELECT md5(string_agg(attnum || ' ' || attname, ' ' ORDER BY attnum)) AS numbers,
@@ -75,7 +80,8 @@ BEGIN
                 'rewritten_columns', is_rewritten(c.verified, c.present, 'columns'),
                 'rewritten_key_columns', is_rewritten(c.verified, c.present, 'key_columns'));
         END IF;
-        noted := noted || jsonb_build_object('policies', coalesce(c.verified->'policies', c.present->'policies'));
+        noted := noted || (SELECT jsonb_object_agg(part, coalesce(c.verified->part, c.present->part))
+                           FROM unnest('{policies,rules,cascades_from}'::text[]) part);
         IF EXISTS (SELECT FROM unwatched WHERE kind = c.kind) THEN  -- It may be put back with no trace.
             noted := noted || '{"rewritten_columns": true, "unwatched": true}';
         END IF;
@@ -109,7 +115,7 @@ FROM (SELECT substr(kind, 7) AS name FROM adopted
               OFFSET 0) c;
 
 -- `pg_restore --clean` drops the event triggers before any constraint, and makes them last. If its dump lacks them, only
--- its presence tells its changes from a migration's.
+-- its presence tells the rules that it drops from those that a migration does.
 CREATE FUNCTION is_half_restored() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
     IF (SELECT count(*) < 3 FROM pg_event_trigger
@@ -121,7 +127,8 @@ BEGIN
                    AND datid = (SELECT oid FROM pg_database WHERE datname = current_database())) THEN
         RETURN false;
     END IF;
-    RETURN EXISTS (SELECT FROM changes WHERE changed);
+    RETURN EXISTS (SELECT FROM changes JOIN adopted USING (kind)
+                   WHERE changed AND (present->'rules' @> (verified->'rules')) IS NOT TRUE);
 END $$;
 
 -- The guard calls this in each transaction that has written. Its locks say which tables and sequences it has touched.
@@ -148,7 +155,16 @@ BEGIN
         refusal := 'A restore of this site''s database is under way, or broke off. Finish the restore, or repeat it.';
         RETURN;
     END IF;
-    SELECT reason || '.' INTO refusal FROM remade WHERE oid = ANY ((written || altered)::oid[]);
+    SELECT reason || '.' INTO refusal FROM remade;  -- The transaction may have read it.
+    IF FOUND THEN
+        RETURN;
+    END IF;
+    -- A dropped table's rows come back from the other site, so no change may miss its cascade to them.
+    SELECT format('%1$s has been dropped, so no change can cascade to it. Make it again and run `siteswitch adopt`, '
+                  'or run `siteswitch adopt --remove %1$s`.', substr(kind, 7))
+    INTO refusal FROM adopted
+    WHERE enforced AND NOT EXISTS (SELECT FROM pg_class WHERE oid = relation OFFSET 0)
+      AND verified->'cascades_from' ?| written::text[];
     IF FOUND THEN
         RETURN;
     END IF;
