@@ -1,10 +1,13 @@
 """A controller says only what it can confirm, and takes up what a lost one had begun."""
 
 import asyncio
+import contextlib
 
 import pytest
-from steps import write
+from steps import FILE, PAGE, write
 
+from siteswitch.api import views
+from siteswitch.api.summary import summary
 from siteswitch.protocol.operations import Audit, Failover, Reconcile
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
@@ -59,6 +62,25 @@ async def restart_the_scribe_and_the_controller(world, clients, faults, operator
         await write(clients, site="west")
 
 
+async def give_up_a_listed_file(world, clients, faults, operator):
+    desk = world.services["west-controller-0"]
+    with faults.lagging("blobs", 30), contextlib.ExitStack() as disaster:
+        await write(clients, FILE)
+        await write(clients, PAGE, links=(FILE,))
+        await asyncio.sleep(1)
+        disaster.enter_context(faults.stopped("east"))
+        await operator.order(Failover("west"))
+        assert "a listed file of up to 2 other keys" in (await operator.order(Reconcile("east", dry_run=True))).reason
+        assert "1 key as given up for good" in (await operator.order(Reconcile("east"))).reason
+    failover, counts = await world.ask("west-controller-0", desk.report(None), 10)
+    assert summary(views.Operation.of(failover), counts, "")[1:] == [
+        "1 lost for good, since no site has the data.",
+        "1 served again, but without any of its files that are lost for good.",
+    ]
+    await asyncio.sleep(10)
+    assert "stays lost" in (await world.ask("west-controller-0", desk.status(), 10)).advice.why
+
+
 async def give_up_on_a_site_that_has_come_back(world, clients, faults, operator):
     with faults.stopped("east"):
         await operator.order(Failover("west"))
@@ -73,6 +95,7 @@ async def give_up_on_a_site_that_has_come_back(world, clients, faults, operator)
     "script",
     [
         give_up_on_a_site_that_has_come_back,
+        give_up_a_listed_file,
         ask_the_old_site,
         give_up_after_an_audit,
         restart_the_scribe_and_the_controller,

@@ -14,6 +14,7 @@ _GROUPS = {
     "maybe_lost": "possibly missing the latest write, not yet repaired",
     "damaged": "unavailable or damaged, not yet repaired",
     "conflict": "waiting for an operator to choose between two writes",
+    "served": "served again, but without any of its files that are lost for good",
     "restored": "repaired, with nothing lost",
     "in_time": "deleted as intended: the delete had not arrived, but was applied before anyone could read the data",
     "purged": "deleted earlier. A copy was left, and has been removed",
@@ -29,6 +30,9 @@ def summary(operation: views.Operation, counts: Mapping[tuple[str, FindingState]
     groups = Counter[str]()
     for (finding, state), lines in counts.items():
         groups[_group(finding, state, operation.type)] += lines
+    if groups["gone"]:  # A line does not say whether its key got its file back, or was written again without it.
+        groups["served"] = counts.get(("dangling", "restored"), 0)
+        groups["restored"] -= groups["served"]
     total = groups.total()
     affected = f"It lists {counted(total, 'key')} (pages, files or rows):" if total else "It lists no affected key."
     if tables := ", ".join(operation.unprotected_tables):

@@ -257,7 +257,9 @@ class Controller:
                     status.operation = latest if latest and latest.outcome is None else None
         if not (self._is_confirmed_writer() or await self._colleagues.has_peers_records()):
             status.open_findings = status.conflicts = None
-        status.advice = advise(status)
+        with contextlib.suppress(Unreachable):
+            sites = self._site.journal.state.sites.values()
+            status.advice = advise(status, given_up=any(site.standing == "abandoned" for site in sites))
         return status
 
     def _is_confirmed_writer(self) -> bool:

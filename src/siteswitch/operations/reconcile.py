@@ -46,6 +46,9 @@ async def reconcile(
     repairs.owed |= bool(state.uncovered and repairs.peer_cells)
     behind = await _hand_over(run, repairs) if repairs.owed or (repairs.peer_cells and repairs.operations) else ""
     ended = await _sum_up(run, order, repairs, state.operation, behind)
+    if order.give_up_on and (lost := run.operation.counts.get("given_up")):
+        loss = f"The report lists {counted(lost, 'key')} as given up for good."
+        ended = Ended(ended.outcome, f"{loss} {ended.happened}", ended.next_step)
     held_by_all = repairs.owed or site.journal.state.sites[site.peer_name].standing == "abandoned"
     if state.uncovered and held_by_all and ended.outcome == "done":
         await site.journal.amend(Covered(site.name, state.uncovered))
@@ -78,6 +81,12 @@ async def _rehearse(run: Run, order: operations.Reconcile, repairs: Repairs, *, 
     run.operation.counts = {"open": left}
     source = "both sites" if peer else f"{site.name} alone"
     ending = " What cannot be restored would be given up for good." if order.give_up_on else ""
+    if order.give_up_on and left:
+        lost = sum(repairs.lost_by_cell.values())
+        ending += (
+            f" That is the latest write of up to {counted(lost, 'key')},"
+            f" and the body or a listed file of up to {counted(left - lost, 'other key')}."
+        )
     if gone:
         ending += f" Nothing more would be kept for {site.peer_name}, which would have to rejoin."
     if not peer:

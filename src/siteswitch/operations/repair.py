@@ -6,6 +6,7 @@ from collections.abc import Collection, Iterable
 from functools import partial
 
 from siteswitch.operations.run import Ended, Run
+from siteswitch.protocol.cases import LOST
 from siteswitch.protocol.findings import UNSETTLED
 from siteswitch.protocol.messages.recovery import Repair, Share, Tally
 from siteswitch.protocol.operations import REPAIR
@@ -47,6 +48,8 @@ class Repairs:
         """The cells that may have losses with no finding, and why."""
         self.failure = ""
         """The last that left a finding open."""
+        self.lost_by_cell: dict[int, int] = {}
+        """How many of the open lines that were last counted are of lost writes."""
         self._to_list: set[int] = set()
         self._done: dict[Share, int] = {}
         self._total = self._done_before = 0
@@ -73,7 +76,9 @@ class Repairs:
         states = Counter[str]()
         if cell not in self.passed_over:
             try:
-                for (_, state), lines in (await self._site.stores.cells[cell].findings.counts(operation)).items():
+                counts = await self._site.stores.cells[cell].findings.counts(operation)
+                self.lost_by_cell[cell] = sum(counts.get((finding, "open"), 0) for finding in LOST)
+                for (_, state), lines in counts.items():
                     states[state] += lines
                 if operation is None and states.keys() & UNSETTLED:
                     states["conflict"] = await self._site.stores.cells[cell].findings.conflicts()

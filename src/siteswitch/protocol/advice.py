@@ -6,7 +6,8 @@ from siteswitch.protocol.journal import DURABLE
 _CAUGHT_UP_S = 3.0
 
 
-def advise(status: Status) -> Advice | None:
+def advise(status: Status, *, given_up: bool = False) -> Advice | None:
+    """`given_up` says that the site which does not write was given up on."""
     if not status.writer or status.operation:
         return None
     writer = status.sites[status.writer]
@@ -26,6 +27,8 @@ def advise(status: Status) -> Advice | None:
         return Advice("failover", name, f"failover --to {name}", why)
     if other.state in ("fenced", "rejoining"):
         why = f"{name} answers again. A rejoin recovers the writes that only it has, and makes it the standby."
+        if given_up:
+            why = f"{name} answers again. A rejoin makes it the standby. What was given up stays lost."
         return Advice("rejoin", name, f"rejoin --site {name}", why)
     if status.open_findings and other.state == "standby" and status.writes == "up":
         return Advice("reconcile", None, "reconcile", "Findings are open, and both sites can be asked for their data.")
