@@ -7,6 +7,6 @@ One of the first 34 on a writer failed, and for another reason: it could not mak
 
 **Fix.** Each insert that Python sends with `ON CONFLICT` now names its index, so PostgreSQL refuses it until that exists. None of the next 126 restores failed, which is too few to prove much.
 
-**What is left.** The inserts inside SQL functions still name no index, so the runbook still says to run a failed restore again.
+**What is left.** Those inside the functions of the schema `siteswitch` now name theirs too (`test_a_connection_that_was_vetted_before_a_restore_settles_and_commits_nothing`). Those for adopted tables do not, so the runbook still says to run a failed restore again.
 
 **Test.** `test_a_connection_that_was_vetted_before_a_restore_puts_no_second_key_into_its_table`. Each restore in test_dumps.py has one try again. Its run of 20 restores stays an expected failure that is not strict.

@@ -91,6 +91,19 @@ async def test_a_connection_that_was_vetted_before_a_restore_puts_no_second_key_
     await east.sql("ALTER TABLE siteswitch.sealing_keys ADD PRIMARY KEY (key)")
 
 
+async def test_a_connection_that_was_vetted_before_a_restore_settles_and_commits_nothing(east):
+    await commit(east.rows, revision("before"))
+    east.rows._primary._vetting = ""
+    await east.sql("ALTER TABLE siteswitch.refusals DROP CONSTRAINT refusals_pkey")
+    with pytest.raises(StoreError):
+        await east.rows.settle([pack(9, 9)])
+    await east.sql("ALTER TABLE siteswitch.refusals ADD PRIMARY KEY (version)")
+    await east.sql("ALTER TRIGGER guard ON siteswitch.revisions RENAME TO dropped")
+    with pytest.raises(StoreError, match="restore"):
+        await commit(east.rows, revision("during"))
+    await east.sql("ALTER TRIGGER dropped ON siteswitch.revisions RENAME TO guard")
+
+
 async def test_a_backup_is_taken_into_a_later_history_unless_it_has_reached_that_ones_epoch(east):
     """Forced failovers after a backup can reach the epoch that a return to that backup draws."""
     expected = msgspec.structs.replace(OURS, deployment="ours+7002.beef")

@@ -74,7 +74,7 @@ BEGIN
     ELSIF seen.released IS NULL THEN
         INSERT INTO losses SELECT * FROM loss_of(r);
     END IF;
-    INSERT INTO stranded SELECT (r).* ON CONFLICT DO NOTHING;
+    INSERT INTO stranded SELECT (r).* ON CONFLICT (version) DO NOTHING;
     RETURN false;
 END $$;
 

@@ -86,7 +86,7 @@ BEGIN
                           CASE WHEN is_original(data) THEN data END AS original
             LOOP
                 IF gone.original IS NOT NULL THEN
-                    INSERT INTO originals VALUES (due.key, gone.version, gone.original) ON CONFLICT DO NOTHING;
+                    INSERT INTO originals VALUES (due.key, gone.version, gone.original) ON CONFLICT (key, version) DO NOTHING;
                 END IF;
                 removed := removed + 1;
                 IF gone.version < newest_delete THEN
@@ -136,7 +136,7 @@ BEGIN
         DELETE FROM later_sweeps WHERE ctid = ANY (ARRAY(
             SELECT ctid FROM later_sweeps WHERE store = of_store AND due <= now() ORDER BY due LIMIT 20))
         RETURNING *)
-    INSERT INTO garbage SELECT b.*, true, added, due FROM back, unnest(bodies) b ON CONFLICT DO NOTHING;
+    INSERT INTO garbage SELECT b.*, true, added, due FROM back, unnest(bodies) b ON CONFLICT (version, key, store) DO NOTHING;
 
     FOR g IN
         SELECT ctid, version, key, store FROM garbage WHERE store = of_store AND due <= now()

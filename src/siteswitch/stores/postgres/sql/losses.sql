@@ -46,7 +46,7 @@ DECLARE
     keys bytea[];
 BEGIN
     WITH moved AS (DELETE FROM revisions WHERE version = ANY (versions) RETURNING *),
-         kept AS (INSERT INTO stranded SELECT * FROM moved ON CONFLICT DO NOTHING)
+         kept AS (INSERT INTO stranded SELECT * FROM moved ON CONFLICT (version) DO NOTHING)
     SELECT array_agg(key) INTO keys FROM moved;
     PERFORM rebuild_heads(keys), make_durable();
 END $$;
@@ -79,7 +79,7 @@ BEGIN
     PERFORM lock_housekeeping();
     PERFORM close_gate();
     PERFORM allow_changes(), lock_stripe(s) FROM generate_series(0, 1023) s;
-    INSERT INTO voids VALUES (low, high) ON CONFLICT DO NOTHING;
+    INSERT INTO voids VALUES (low, high) ON CONFLICT (above, below) DO NOTHING;
     -- A lone delete stands. That of an adopted row goes with the rest of its transaction.
     WITH voided AS (
         INSERT INTO losses
@@ -95,7 +95,7 @@ CREATE FUNCTION end_losses(ends endings[]) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM lock_housekeeping();
     INSERT INTO endings SELECT * FROM unnest(ends) e WHERE (SELECT true FROM losses WHERE version = e.version)
-    ON CONFLICT DO NOTHING;
+    ON CONFLICT (version) DO NOTHING;
     PERFORM release_losses(ARRAY(SELECT version FROM unnest(ends)));
 END $$;
 
