@@ -6,7 +6,7 @@
 
 **Cause.** An answer to a ping was taken to show that the controller could read its records. A hook runs on while its controller is frozen.
 
-**Fix.** Counts are given only if the writer's records were copied in the last 2 s. The other site pays a `resume` once they have been unreadable for 5 s, if no controller there runs an operation. After a rehearsal it pays again when the hooks' time is up.
+**Fix.** Counts are given only if the writer's records were copied in the last 2 s. The other site pays a `resume` once they have been unreadable for 5 s, if no controller there runs an operation. For a switch it also waits until the scribe has given up, within `--max-pause-s`. After a rehearsal it pays again when the hooks' time is up.
 
 **Cost.** `resume` can run twice.
 

@@ -115,10 +115,8 @@ async def test_a_dump_from_before_a_cascade_was_added_takes_no_delete(app):
         return app.adopt()["outcome"] == "done"
 
     async def is_refused_for_the_change():
-        async with app.guard() as opened, app.connect() as connection:
-            with pytest.raises(guard.Unavailable) as raised:
-                async with opened.transaction(connection):
-                    await connection.execute("DELETE FROM tree WHERE id = 1")
+        with pytest.raises(guard.Unavailable) as raised:
+            await opened.expect_read()
         return "before a change to tree" in str(raised.value)
 
     cascade = "ALTER TABLE tree ADD FOREIGN KEY (parent) REFERENCES tree ON DELETE CASCADE"
@@ -130,8 +128,13 @@ async def test_a_dump_from_before_a_cascade_was_added_takes_no_delete(app):
     app.must("adopt")
     await app.write("INSERT INTO tree VALUES (1, NULL), (2, 1)")
     await app.agree("tree")
-    await restore(app, app.writer, dump)
-    await app.until(is_refused_for_the_change, 180)
+    await app.sql(app.writer, "ALTER TABLE tree DROP CONSTRAINT tree_parent_fkey")  # Or the restore takes two tries.
+    async with app.guard() as opened:
+        await restore(app, app.writer, dump)
+        await app.until(is_refused_for_the_change, 60)
+        with pytest.raises(guard.Unavailable):
+            async with app.connect() as connection, opened.transaction(connection):
+                await connection.execute("DELETE FROM tree WHERE id = 1")
     await app.sql(app.writer, cascade)
     await app.until(adopted, 180)
     await app.write("DELETE FROM tree WHERE id = 1")
@@ -169,6 +172,8 @@ async def test_a_dump_from_before_a_table_was_made_is_restored_by_the_runbook_s_
 
     await app.until(adopted, 180)
     assert await app.agree("later") == ["(kept)"]
+    await app.everywhere("ALTER TABLE later DROP CONSTRAINT later_name_fkey, ADD FOREIGN KEY (name) REFERENCES items")
+    app.must("adopt")
 
 
 async def test_adopt_keeps_the_writer_s_reversal_of_a_migration_that_the_standby_was_restored_to_before(app):

@@ -134,11 +134,11 @@ async def lose_touch_with_a_rehearsal(world, clients, faults, operator):
 
 async def restart_the_controller_without_its_database(world, clients, faults, operator):
     log = install(world, hold=("pause", 3, True, 0), release=("resume", 0, True, 0))
-    order = asyncio.create_task(operator.order(Switch("west")))
+    order = asyncio.create_task(operator.order(Switch("west", max_pause_s=10)))
     await until(lambda: log)
     await asyncio.sleep(1)
     servers = world.storage.sites["west"].servers
-    with faults.hung(servers["rows"] + servers["casebook"]):
+    with faults._down(servers["rows"] + servers["casebook"]):
         world.kill("west-controller-0")
         world.start("west-controller-0")
         await asyncio.sleep(20)
