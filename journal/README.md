@@ -158,6 +158,7 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [independent-check](independent-check.md) | A second checker, written without the source, covers the first one's blind spots. |
 | [independent-check-adoption](independent-check-adoption.md) | Adopted tables, buckets and schema changes, checked from the manual alone. |
 | [strict-checks](strict-checks.md) | The judge and the simulator excuse only what must stop a site, and what that then showed |
+| [eased-checks-of-0.6.0](eased-checks-of-0.6.0.md) | Which eased checks were put back, and which were not |
 | [loads](loads.md) | Loads with real sizes and lags, whose every answer is still checked |
 | [drill-runs](drill-runs.md) | Every run of the long drills on the rewritten recovery, and the cause of each failure |
 | [simulator](simulator.md) | The simulator replaces the event loop, and not the code. |

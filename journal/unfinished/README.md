@@ -3,7 +3,6 @@
 
 ## Untried designs
 
-- K130: the guard takes `first_try`. The S3 gateway has yet to pass it botocore's attempt number.
 
 ## What the fixes so far leave of their kinds
 
