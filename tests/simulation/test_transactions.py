@@ -561,9 +561,11 @@ def test_status_counts_the_rows_that_the_standby_has_yet_to_apply_but_none_as_at
     run(script)
 
 
-def test_a_transaction_that_a_forced_failover_missed_is_set_aside_with_its_deletes():
+def test_a_transaction_that_a_forced_failover_missed_is_a_conflict_but_for_its_deletes():
+    """The simulated rows cannot take a whole replay. tests/adoption/test_losses.py has that."""
+
     async def script(world, clients, faults, operator):
-        first = await transact(world, WEB, ["row-0"])
+        await transact(world, WEB, ["row-0"])
         await asyncio.sleep(2)
         with contextlib.ExitStack() as later:
             with faults.stopped("west"):
@@ -577,9 +579,9 @@ def test_a_transaction_that_a_forced_failover_missed_is_set_aside_with_its_delet
         await operator.order(Rejoin("east"))
         for site in world.storage.sites.values():
             heads = [site.rows[0].head((KIND, name)) for name in ("row-0", "row-1")]
-            assert (heads[0].version, heads[1]) == (first.revisions[0].version, None)
+            assert (heads[0].deleted, heads[1]) == (True, None)
         lines = world.storage.sites["west"].findings()
-        assert {line.key[1] for line in lines if line.state == "conflict"} == {"row-0", "row-1"}
+        assert {line.key[1]: line.state for line in lines} == {"row-0": "restored", "row-1": "conflict"}
 
     run(script)
 
