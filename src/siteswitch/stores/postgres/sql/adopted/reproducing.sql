@@ -66,7 +66,7 @@ BEGIN
         UNION ALL
         SELECT format('convert_to(concat(t.%I), ''UTF8'') <> convert_to(concat((%s)::%s), ''UTF8'')',
                       name, pg_get_expr(expression, of), type),
-               format('its generated column %s would get another value', name)
+               format('its generated column %s would get another value. Set the columns that it is made from to themselves', name)
         FROM generated_columns WHERE relation = of AND stored AND depends_on_settings(expression)
         UNION ALL
         -- The application's own function may look at other rows, and so answer otherwise once this one is there.
