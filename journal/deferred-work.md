@@ -12,3 +12,4 @@ To stand first it must be queued by a BEFORE trigger. The first idea was to use 
 So each table with a deferrable trigger gets `siteswitch_deferred`, from `adopt` or from an auditor, and no other table pays.
 
 Two differences remain. A new trigger has the old order until an auditor's next round, within about half a second. And work that a deferred trigger queues follows `SET CONSTRAINTS ALL`, but not one that names a constraint.
+It also costs one refusal: a transaction that writes to such a table and then sets itself READ ONLY gets 25006 at its commit, since our triggers write.

@@ -47,9 +47,17 @@ def shop(app):
         yield Shop(app)
 
 
-async def test_the_writers_rows_wait_for_a_migration_at_the_standby(app, shop):
-    await shop.create("CREATE TABLE visits (id int PRIMARY KEY, n int)", "INSERT INTO visits VALUES (1, 0)")
-    drafting = asyncio.create_task(asyncio.to_thread(shop.draft, "UPDATE visits SET n = 1; SELECT pg_sleep(4)"))
+RENAMED = pytest.mark.xfail(raises=psycopg.errors.AdminShutdown, strict=True, reason="K182: it is known only by name")
+
+
+@pytest.mark.parametrize("first", ["", pytest.param("SET application_name = tool;", marks=RENAMED)])
+async def test_the_writers_rows_wait_for_a_migration_at_the_standby(app, shop, first):
+    await shop.create("CREATE TABLE IF NOT EXISTS visits (id int PRIMARY KEY, n int)", "SELECT")
+    await app.write("INSERT INTO visits VALUES (1, 0) ON CONFLICT DO NOTHING")
+    await app.agree("visits")
+    drafting = asyncio.create_task(
+        asyncio.to_thread(shop.draft, f"{first} UPDATE visits SET n = 1; SELECT pg_sleep(4)")
+    )
     await app.until(lambda: app.rows(app.standby, "SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep'"))
     shop.ask("UPDATE visits SET n = 2")
     try:

@@ -10,7 +10,7 @@ from tests.adoption.test_gateway import Gateways
 
 from siteswitch.guard import carrying
 from siteswitch.runtime import sealing
-from siteswitch_lab.gateways import serving, settings
+from siteswitch_lab.gateways import MIGRATIONS_PORT, serving, settings
 from siteswitch_lab.waiting import wait_for
 
 TABLES = """
@@ -148,6 +148,27 @@ async def test_the_standby_grants_no_lock_on_a_row(app, connect):
                 await fetching.fetchrow("SELECT id FROM jobs FOR UPDATE")  # It leaves its portal suspended.
     finally:
         await fetching.close()
+
+
+def test_the_standby_can_note_its_sequences_in_a_table_of_its_own(app, connect):
+    with connect(app.standby) as client:
+        assert client.execute("CREATE TABLE own_counts AS SELECT last_value FROM pg_sequences").rowcount > 4
+        with pytest.raises(psycopg.errors.ReadOnlySqlTransaction):
+            client.execute("SELECT setval('lines_id_seq', 5000, false)")
+
+
+async def test_a_role_with_no_adopted_table_can_migrate_its_own(app, connect):
+    await app.sql(app.standby, "CREATE USER clerk PASSWORD 'secret'; GRANT CREATE ON SCHEMA public TO clerk")
+    with psycopg.connect(Gateways(app).url(app.standby, MIGRATIONS_PORT), user="clerk", autocommit=True) as client:
+        client.execute("CREATE TABLE own_versions AS SELECT 1")
+    assert await app.rows(app.standby, "TABLE own_versions") == [(1,)]
+
+
+@pytest.mark.xfail(raises=psycopg.errors.ReadOnlySqlTransaction, strict=True, reason="journal/deferred-work.md")
+def test_a_transaction_on_a_table_that_is_left_out_can_end_read_only(connect):
+    with connect() as client:
+        client.execute("BEGIN; INSERT INTO own_notes VALUES (NULL); DELETE FROM own_sales; SET TRANSACTION READ ONLY")
+        assert client.execute("COMMIT").statusmessage == "COMMIT"
 
 
 def test_a_cursor_is_not_filled_inside_a_commit_that_others_wait_for(connect):

@@ -19,14 +19,14 @@ END $$;
 -- The tables that the transaction has made or changed, and that are not adopted. Any of their rows may be a draft.
 CREATE FUNCTION note_drafted_tables() RETURNS void LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
 BEGIN
+    PERFORM expect_owner();
     INSERT INTO drafted SELECT DISTINCT c.oid FROM pg_locks l JOIN pg_class c ON c.oid = l.relation
     WHERE pid = pg_backend_pid() AND mode IN ('RowExclusiveLock', 'AccessExclusiveLock') AND relkind = 'r'
       AND relnamespace::regnamespace::text !~ '^(pg_|siteswitch($|_))'
       AND NOT EXISTS (SELECT FROM adopted a WHERE a.relation = c.oid AND enforced)
     ON CONFLICT DO NOTHING;
-    IF FOUND AND EXISTS (SELECT FROM adopted WHERE relation IS NOT NULL) THEN
-        PERFORM expect_owner();
-    END IF;
+EXCEPTION WHEN insufficient_privilege THEN
+    NULL;  -- Another role's tables are its own affair, and must not make a failover withhold the adopted ones.
 END $$;
 
 -- For the event trigger. A head knows columns only by name, and has no value that a new column's default gave each row.

@@ -38,6 +38,16 @@ BEGIN
     INSERT INTO drawn SELECT of, reached WHERE coalesce(reached > highest_drawn(of), reached IS NOT NULL);
 END $$;
 
+-- Whether this session may have moved it past all that is noted. Its lock does not say so, since reading takes the same.
+CREATE FUNCTION was_moved_here(sequence regclass) RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+    ahead numeric := coalesce(last_number(sequence)::numeric - highest_drawn(sequence), 1);
+BEGIN
+    RETURN ahead > 0 AND currval(sequence) IS NOT NULL;
+EXCEPTION WHEN object_not_in_prerequisite_state THEN  -- `setval(..., false)` leaves no `currval`.
+    RETURN ahead > 1 AND pg_sequence_last_value(sequence) IS NULL;
+END $$;
+
 -- Only for the writer. The standby's sequences are ahead by numbers that nobody drew.
 CREATE FUNCTION note_positions(of regclass) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
