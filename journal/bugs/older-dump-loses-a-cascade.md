@@ -6,8 +6,8 @@
 
 **Cause.** Only rewrites and lost columns were noted as changes, a dropped table was ignored, and a remade one counted only if it was written. Any change beside a `pg_restore` counted as its work.
 
-**Fix.** A table's description lists its rules and the tables that cascade to it. A new cascade is noted like a rewrite. While a table is dropped, those that cascade to it take no writes, and while one is remade, nothing commits. Only a rule that has gone is laid to `pg_restore`.
+**Fix.** A table's description lists its rules and the tables that cascade to it. A new cascade is noted like a rewrite. While a table is dropped, those that cascade to it take no deletes, and while one is remade, nothing commits. Only a rule that has gone is laid to `pg_restore`.
 
-**Cost.** Four more looks at the catalog for each table that a transaction writes, not measured. A restore to before any other constraint is still served without it.
+**Cost.** Four more looks at the catalog for each table that a transaction writes, not measured. A restore to before any other constraint is still served without it. An update can still miss its cascade to a dropped table: refusing every write, as we first did, stopped plain inserts after a migration.
 
 **Test.** Four tests in tests/adoption/test_dumps.py, from `test_a_table_that_is_made_anew_takes_no_commit` on.

@@ -164,6 +164,8 @@ async def test_a_dump_from_before_a_table_was_made_is_restored_by_the_runbook_s_
         with pytest.raises(guard.Unavailable, match="later has been dropped"):
             async with opened.transaction(connection):
                 await connection.execute("DELETE FROM items WHERE name = 'kept'")
+        async with opened.transaction(connection):
+            await connection.execute("INSERT INTO items VALUES ('beside')")
     await restore(app, app.writer, dump)
     await app.sql(app.writer, later)
 

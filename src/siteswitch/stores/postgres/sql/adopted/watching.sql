@@ -159,11 +159,11 @@ BEGIN
     IF FOUND THEN
         RETURN;
     END IF;
-    -- A dropped table's rows come back from the other site, so no change may miss its cascade to them.
-    SELECT format('%1$s has been dropped, so no change can cascade to it. Make it again and run `siteswitch adopt`, '
+    -- A dropped table's rows come back from the other site, so no delete may miss its cascade to them.
+    SELECT format('%1$s has been dropped, so no delete can cascade to it. Make it again and run `siteswitch adopt`, '
                   'or run `siteswitch adopt --remove %1$s`.', substr(kind, 7))
     INTO refusal FROM adopted
-    WHERE enforced AND NOT EXISTS (SELECT FROM pg_class WHERE oid = relation OFFSET 0)
+    WHERE deletes AND enforced AND NOT EXISTS (SELECT FROM pg_class WHERE oid = relation OFFSET 0)
       AND verified->'cascades_from' ?| written::text[];
     IF FOUND THEN
         RETURN;
