@@ -10,6 +10,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Coroutine, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, ClassVar, NamedTuple, TypeVar
 
 from siteswitch.guard import arguments
@@ -307,7 +308,7 @@ async def _changes(connection: Any, on_loop: OnLoop) -> _Changes:
     proofs = None
     if (watched == "on" or was_reset) and installed:
         [(challenge,)] = await query(connection, "SELECT siteswitch_tables.hand_over()")
-        proofs = await on_loop(lambda journal: journal.proofs(challenge))
+        proofs = await on_loop(partial(Transactions.proofs, challenge=challenge))
     rows = await _rows(connection, proofs)
     unverified, deletes = "{}", False
     if (wrote or tried) and installed:
