@@ -387,6 +387,21 @@ async def test_a_user_who_takes_one_of_the_harnesss_locks_is_ended(app, lock):
         assert guest.is_closed()
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Nothing compares the sites' generated values.")
+async def test_a_generated_value_survives_the_replacement_of_its_function(app):
+    slug = "SET ROLE shop; CREATE OR REPLACE FUNCTION slug(text) RETURNS text IMMUTABLE RETURN {};"
+    table = "CREATE TABLE app_slugs (title text PRIMARY KEY, slug text GENERATED ALWAYS AS (slug(title)) STORED)"
+    await app.everywhere(slug.format("$1") + table)
+    app.must("adopt")
+    await app.sql(app.standby, slug.format("upper($1)"))
+    await write(app, "INSERT INTO app_slugs VALUES ('a')")
+    await app.agree("(SELECT title FROM app_slugs)")
+    await app.sql(app.writer, slug.format("upper($1)"))
+    passed = app.adopt()["outcome"] == "done"
+    if passed and await app.rows("east", "TABLE app_slugs") != await app.rows("west", "TABLE app_slugs"):
+        pytest.fail("`adopt` passed, and the sites differ.")
+
+
 async def test_a_table_whose_owner_may_not_run_its_checks_is_not_adopted(app):
     await app.everywhere(
         """CREATE FUNCTION closed(int) RETURNS boolean RETURN true; REVOKE EXECUTE ON FUNCTION closed FROM PUBLIC;
