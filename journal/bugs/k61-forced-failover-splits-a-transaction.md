@@ -10,4 +10,6 @@
 
 **Cost.** Such a row is there again at the old site too, until the operator keeps its delete. The failover that misses a delete needs `--accept-missed-deletes`, and the new site has served the row since then.
 
-**Test.** `test_a_transaction_that_a_forced_failover_missed_becomes_conflicts_with_its_deletes` in tests/adoption/test_losses.py, and its twin in tests/simulation/test_transactions.py.
+**Test.** `test_transactions_that_a_forced_failover_missed_are_replayed_with_their_deletes` in tests/adoption/test_losses.py, and its twin in tests/simulation/test_transactions.py.
+
+**Since then,** [missed deletes stand at the rejoin](rejoin-puts-a-deleted-row-back.md). That splits a transaction again where it cannot be replayed whole, so the simulator's test is an expected failure.

@@ -3,9 +3,10 @@
 import asyncio
 import contextlib
 import copy
+from functools import partial
 
 import pytest
-from steps import until
+from steps import holds, until
 
 from siteswitch.auditor import auditor
 from siteswitch.guard import Refused, WrongSite, carrying
@@ -561,29 +562,37 @@ def test_status_counts_the_rows_that_the_standby_has_yet_to_apply_but_none_as_at
     run(script)
 
 
-def test_a_transaction_that_a_forced_failover_missed_is_a_conflict_but_for_its_deletes():
-    """The simulated rows cannot take a whole replay. tests/adoption/test_losses.py has that."""
-
-    async def script(world, clients, faults, operator):
-        await transact(world, WEB, ["row-0"])
-        await asyncio.sleep(2)
-        with contextlib.ExitStack() as later:
-            with faults.stopped("west"):
-                await asyncio.sleep(5)
-                assert (await transact(world, WEB, ["row-0", "row-1"], deletes=1)).outcome == "acknowledged"
-                await asyncio.sleep(5)  # East removes what lay beneath the tombstone.
-                later.enter_context(faults.stopped("east", "witness"))
+async def miss_a_transaction_that_deletes(is_right, world, clients, faults, operator):
+    await transact(world, WEB, ["row-0"])
+    await asyncio.sleep(2)
+    with contextlib.ExitStack() as later:
+        with faults.stopped("west"):
             await asyncio.sleep(5)
-            await operator.order(Failover("west", confirm_down=("east", "witness"), accept_missed_deletes=True))
+            assert (await transact(world, WEB, ["row-0", "row-1"], deletes=1)).outcome == "acknowledged"
+            await asyncio.sleep(5)  # East removes what lay beneath the tombstone.
+            later.enter_context(faults.stopped("east", "witness"))
         await asyncio.sleep(5)
-        await operator.order(Rejoin("east"))
-        for site in world.storage.sites.values():
-            heads = [site.rows[0].head((KIND, name)) for name in ("row-0", "row-1")]
-            assert (heads[0].deleted, heads[1]) == (True, None)
-        lines = world.storage.sites["west"].findings()
-        assert {line.key[1]: line.state for line in lines} == {"row-0": "restored", "row-1": "conflict"}
+        await operator.order(Failover("west", confirm_down=("east", "witness"), accept_missed_deletes=True))
+    await asyncio.sleep(5)
+    await operator.order(Rejoin("east"))
+    heads = ([site.rows[0].head((KIND, name)) for name in ("row-0", "row-1")] for site in world.storage.sites.values())
+    return all(is_right(*of_site) for of_site in heads)
+
+
+def is_whole_or_absent(deleted, inserted):
+    return deleted.deleted == bool(inserted)
+
+
+def test_the_delete_of_a_transaction_that_a_forced_failover_missed_stands():
+    async def script(*cast):
+        assert await miss_a_transaction_that_deletes(lambda deleted, _: deleted.deleted, *cast)
 
     run(script)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="If it cannot be replayed, its deletes stand alone.")
+def test_a_transaction_that_a_forced_failover_missed_is_applied_whole_or_not_at_all():
+    assert holds(partial(miss_a_transaction_that_deletes, is_whole_or_absent), Layout())
 
 
 def test_a_switch_is_aborted_if_a_table_changes_while_it_drains(monkeypatch):
