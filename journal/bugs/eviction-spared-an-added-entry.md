@@ -8,6 +8,7 @@
 
 **Fix.** Such an entry becomes void if its maker had missed the key and then read data, and keeps its key. So it is not served, and a lock is still not taken twice. A timeout of 0 is a `delete`.
 A first version voided it after any read. An independent check showed that this hid a lock's token from its next holder, who then never released it.
+**An `add` of old rows that follows no miss is still served.**
 
 **Cost.** `add` cannot fill that key again until its timeout or its next delete.
 
