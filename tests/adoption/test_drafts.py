@@ -109,8 +109,14 @@ async def test_a_failover_keeps_no_draft_in_a_new_column_and_loses_no_dropped_on
             "(SELECT s.id, g.n FROM staff s JOIN grades g ON g.id = grade)",
             ["(2,7)"],
         ),
+        (
+            "sums",
+            ["ALTER TABLE sums ADD c int GENERATED ALWAYS AS (2 * n) STORED; ALTER TABLE sums ALTER c DROP EXPRESSION"],
+            "sums",
+            ["(2,7,14)"],
+        ),
     ],
-    ids=["a renamed column", "a new table"],
+    ids=["a renamed column", "a new table", "a dropped expression"],
 )
 async def test_a_new_writer_that_cannot_know_the_rows_yields_to_the_old_one(app, shop, table, steps, look, right):
     await shop.create(f"CREATE TABLE {table} (id int PRIMARY KEY, n int)", f"INSERT INTO {table} VALUES (1, 5), (2, 7)")
@@ -126,6 +132,21 @@ async def test_a_new_writer_that_cannot_know_the_rows_yields_to_the_old_one(app,
     app.switch()
     app.must("adopt", "--overwrite-standby")
     assert await app.agree(look) == right
+
+
+async def test_the_first_table_of_another_role_is_a_draft_too(app, shop):
+    await app.everywhere("CREATE USER clerk PASSWORD 'secret'; GRANT CREATE ON SCHEMA public TO clerk")
+    shop.ask("SELECT")
+    for site, port, row in ((app.standby, MIGRATIONS_PORT, 1), (app.writer, SQL_PORT, 2)):
+        with psycopg.connect(shop.url(site, port), user="clerk") as client:
+            client.execute(f"CREATE TABLE tasks (id int PRIMARY KEY); INSERT INTO tasks VALUES ({row})")
+    shop.fail_over()
+    with pytest.raises(psycopg.OperationalError):
+        shop.connect(app.writer)
+    shop.rejoin()
+    app.switch()
+    app.must("adopt", "--overwrite-standby")
+    assert await app.agree("tasks") == ["(2)"]
 
 
 @pytest.mark.xfail(raises=psycopg.errors.InsufficientPrivilege, strict=True, reason="K183: TRUNCATE is always refused")

@@ -17,16 +17,14 @@ BEGIN
 END $$;
 
 -- The tables that the transaction has made or changed, and that are not adopted. Any of their rows may be a draft.
+-- Any role may say so of a table that it has written to. A failover heeds that only if `adopt.tables` names the table.
 CREATE FUNCTION note_drafted_tables() RETURNS void LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
 BEGIN
-    PERFORM expect_owner();
     INSERT INTO drafted SELECT DISTINCT c.oid FROM pg_locks l JOIN pg_class c ON c.oid = l.relation
     WHERE pid = pg_backend_pid() AND mode IN ('RowExclusiveLock', 'AccessExclusiveLock') AND relkind = 'r'
       AND relnamespace::regnamespace::text !~ '^(pg_|siteswitch($|_))'
       AND NOT EXISTS (SELECT FROM adopted a WHERE a.relation = c.oid AND enforced)
     ON CONFLICT DO NOTHING;
-EXCEPTION WHEN insufficient_privilege THEN
-    NULL;  -- Another role's tables are its own affair, and must not make a failover withhold the adopted ones.
 END $$;
 
 -- For the event trigger. A head knows columns only by name, and has no value that a new column's default gave each row.
@@ -42,10 +40,12 @@ BEGIN
         FROM (SELECT * FROM columns_before() WHERE relation = of) was
         FULL JOIN (SELECT * FROM watched_columns() WHERE relation = of) now USING (number)
         JOIN pg_attribute ON (attrelid, attnum) = (of, number) LEFT JOIN pg_attrdef ON (adrelid, adnum) = (of, number)
-        WHERE was.name IS DISTINCT FROM now.name AND attgenerated = '' ORDER BY number
+        WHERE (was.name IS DISTINCT FROM now.name OR was.place LIKE '%s') AND attgenerated = '' ORDER BY number
     LOOP
         INSERT INTO drafted VALUES (of) ON CONFLICT DO NOTHING;
-        IF c.old_name IS NOT NULL THEN
+        IF c.old_name = c.new_name THEN  -- It was generated, so no head has its values.
+            UPDATE drafted SET ambiguous = true WHERE relation = of;
+        ELSIF c.old_name IS NOT NULL THEN
             UPDATE drafted SET dropped = dropped || c.old_name, ambiguous = ambiguous OR c.new_name IS NOT NULL WHERE relation = of;
         ELSE
             UPDATE drafted SET ambiguous = true WHERE relation = of AND (c.computed OR c.new_name = ANY (dropped));
