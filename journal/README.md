@@ -6,7 +6,7 @@ Pages speak of the code as it was then, and the [manual](../README.md#manual) of
 
 To see why the system has its shape, read the first four. [bugs/](bugs/) has one page for each bug that the checks since 0.4.0 found: who found it,
 how it showed, its cause, the fix, its cost and its test. Those checks numbered theirs K1 to K217, the console's C1 to C12, and failed runs L1 to L6.
-[unfinished/](unfinished/README.md) has fixes that were begun, and [a check of Django](check-of-django.md) five faults with no number.
+[unfinished/](unfinished/README.md) says what the latest fixes leave. The checks under Evidence found later faults, which have no number.
 
 ## The protocol
 
@@ -103,6 +103,8 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [file-changes-as-notes](file-changes-as-notes.md) | A file's delete travels in its transaction. |
 | [no-conversions](no-conversions.md) | `ALTER TABLE` may change no adopted value. |
 | [gateway](gateway.md) | A gateway speaks PostgreSQL's protocol for unchanged applications. |
+| [access](access.md) | Adoption gives no role more rights. |
+| [confining](confining.md) | The application's code runs as its owner. |
 | [gateway-files](gateway-files.md) | S3 on the guard's files |
 | [deferred-work](deferred-work.md) | Deferred triggers run before the commit, in rounds, as they would at it. |
 | [failover-in-a-migration](failover-in-a-migration.md) | A failover puts a migrated table right if its rows can be known, and withholds it if not. |
@@ -175,6 +177,10 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [check-of-0.6.0](check-of-0.6.0.md) | The last independent check of the promises |
 | [check-of-operations](check-of-operations.md) | An independent check of restores, hooks and the upgrade to 0.6.1 |
 | [check-of-access](check-of-access.md) | An independent check of roles and adopted tables |
+| [check-of-core](check-of-core.md) | An independent check of 0.6.1's core, from clients' records |
+| [check-of-clients](check-of-clients.md) | An independent check of the fixes to deletes |
+| [check-of-django](check-of-django.md) | An independent check of the Django package |
+| [check-of-s3](check-of-s3.md) | An independent check of the fixes to the S3 gateway and adopted buckets |
 | [check-as-a-user](check-as-a-user.md) | An independent check as a new user and an operator |
 | [long-checks](long-checks.md) | How far the drills and the earlier bugs' scripts got |
 | [changed-tests-of-0.6.0](changed-tests-of-0.6.0.md) | Which changed tests are as strict, and which are not |
