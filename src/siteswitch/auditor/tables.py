@@ -9,6 +9,7 @@ from functools import partial
 from siteswitch.guard.errors import GuardError
 from siteswitch.guard.file_changes import HEAD_START_S, FileChanges
 from siteswitch.protocol.keys import Key
+from siteswitch.protocol.naming import shard_name
 from siteswitch.protocol.originals import BEACONS, FINISHED, GIVEN_BACK, beacon_of
 from siteswitch.protocol.transactions import TABLE
 from siteswitch.recovery.repair.means import repair_writer
@@ -26,7 +27,7 @@ def duties(site: Site) -> Iterator[tuple[str, Callable[[], Awaitable[None]], flo
     """Each has a name, its work and the pause between rounds."""
     for number, shard in enumerate(site.stores.rows):
         if tables := getattr(shard, "tables", None):
-            yield f"watching the locks of shard {number}", partial(_end_intruders, tables), 1
+            yield f"watching the locks of {shard_name(number)}", partial(_end_intruders, tables), 1
     if tables := site.stores.tables():
         yield "marking the standby's tables", partial(_mark_standby, site, tables), 0.2
         yield "watching the tables' definitions", partial(_watch, site, tables), 0.5
