@@ -609,8 +609,20 @@ async def test_a_read_gives_the_heads_with_their_data_if_it_is_small(writer):
     for written in (revision(A, 1), revision(A, 2), revision(B, 1000)):
         await commit(writer, written)
     floors, heads = await writer.heads([A, B, C])
-    assert await writer.read([A, B, C], len(b"text 2")) == (floors, heads, {A: b"text 2"})
-    assert await writer.read([], 100) == (floors, {}, {})
+    assert await writer.read([A, B, C], len(b"text 2")) == (floors, heads, {A: b"text 2"}, [])
+    assert await writer.read([], 100) == (floors, {}, {}, [])
+    assert await writer.read([A, B, C], None) == (floors, heads, {}, [])
+
+
+async def test_a_read_names_the_keys_whose_heads_lie_beneath_an_unreleased_loss(writer):
+    for written in (revision(A, 1), revision(B, 4)):
+        await commit(writer, written)
+    await writer.strand([loss(A, 2), loss(B, 3), loss(C, 5)])
+    assert set((await writer.read([A, B, C], None)).beneath_losses) == {A, C}
+    first, second = await writer.beneath_losses(("", ""), 10)
+    assert ({first, second}, await writer.beneath_losses(first, 10)) == ({A, C}, [second])
+    await writer.release([End(v(5), "given_up")])
+    assert (await writer.read([A, B, C], 100)).beneath_losses == await writer.beneath_losses(("", ""), 10) == [A]
 
 
 async def test_a_write_from_before_the_shards_incarnation_is_refused_since_a_restore_forgets_refusals(writer):
