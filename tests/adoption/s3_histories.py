@@ -57,21 +57,21 @@ class Call:
         return None
 
     def upon(self, file):
-        """S3's answer, and the file afterwards. A file is its bytes and its tag, or None."""
+        """S3's answer, and the new file. A file is None, or its bytes, its tag and whether its ETag is an MD5."""
         match self.verb:
             case "get" | "retag" if not file:
                 return ABSENT, None
             case "get":
-                return file, file
+                return file[:2], file
             case "retag":
-                return None, (file[0], self.mark)
+                return None, (file[0], self.mark, True)
             case "delete":
                 return None, None
             case "create" if file:
                 return FAILED, file
-            case "replace" if not file or file[0] != self.over:
+            case "replace" if not file or file[0] != self.over or not file[2]:
                 return FAILED, file
-        return None, (self.mark, None)
+        return None, (self.mark, None, self.verb != "parts")
 
 
 def has_an_order(calls):

@@ -390,7 +390,7 @@ def test_some_order_explains_the_answers_to_clients_that_race_and_resend(app, me
     with ThreadPoolExecutor(4) as threads:
         calls = [call for own in threads.map(client, range(4)) for call in own]
     assert sum(call.answer == UNKNOWN for call in calls) < 5
-    assert has_an_order(calls), sorted(calls, key=lambda call: call.start)
+    assert has_an_order(calls), "\n".join(map(str, sorted(calls, key=lambda call: call.start)))
 
 
 @pytest.mark.long
