@@ -5,7 +5,8 @@ import hashlib
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from contextlib import nullcontext, suppress
-from typing import Any
+from functools import partial
+from typing import Any, TypeVar
 from urllib.parse import quote, unquote
 from weakref import WeakValueDictionary
 
@@ -29,9 +30,12 @@ from siteswitch.runtime.retry import repeat
 from siteswitch.runtime.tasks import each
 from siteswitch.site import Site
 
+T = TypeVar("T")
+
 _ONE_WRITE_BYTES = 64 << 10
 _DELETES_AT_ONCE = 100
-_COPY_TRIES = 10
+_TRIES = 10
+_OUTRUN = "The file was replaced each time that it had been read. Try again."
 _SILENT_S = 5.0
 _SWEEP_S = 60.0
 
@@ -90,7 +94,8 @@ class Operations:
             await self._guard.expect_write()
         payload, description = await _gather(body.pieces(), lambda: f'"{body.md5.hexdigest()}"', stored)
         once = tries.idempotency_key(call, payload.digest.hex())
-        await self._store(call.key, payload, description, condition, once, tries.is_first(call))
+        store = partial(self._store, call.key, payload, description, once, tries.is_first(call))
+        await self._while_it_matches(call, condition, store)
         return web.Response(headers={"ETag": description.etag, **body.checksums})
 
     async def _copy(self, call: Call) -> Fields:
@@ -111,7 +116,7 @@ class Operations:
         return {"ETag": description.etag, "LastModified": timestamp(description.modified)} if description else {}
 
     async def _copy_newest(self, call: Call, once: str | None) -> tuple[Version, Description]:
-        for _ in range(_COPY_TRIES):
+        for _ in range(_TRIES):
             stored, condition = headers.to_store(call), await self._condition(call)
             source, md5 = await self._source(call, ""), hashlib.md5(usedforsecurity=False)
             if call.headers.get("x-amz-metadata-directive") != "REPLACE":
@@ -120,12 +125,15 @@ class Operations:
             payload, description = await _gather(pieces, lambda: f'"{md5.hexdigest()}"', stored)  # noqa: B023
             # A copy onto itself replaces only the version that it read, or it would undo a later put or delete.
             read = Head(call.key, source.file.version, False, 0, None, ())
-            is_own = self._source_key(call) == call.key and (condition or Condition()).holds(read)
-            condition = Condition(one_of=(read.version,)) if is_own else condition
-            with suppress(ConditionFailed, NotFound) if is_own else nullcontext():
-                version = await self._store(call.key, payload, description, condition, once, tries.is_first(call))
-                return version, description
-        raise Overtaken("The file was replaced each time that it had been read. Try again.")
+            store = partial(self._store, call.key, payload, description, once, tries.is_first(call))
+            if self._source_key(call) != call.key:
+                return await self._while_it_matches(call, condition, store), description
+            if condition and not condition.one_of:
+                return await store(Condition(one_of=())), description
+            if not condition or condition.holds(read):
+                with suppress(ConditionFailed, NotFound):
+                    return await store(Condition(one_of=(read.version,))), description
+        raise Overtaken(_OUTRUN)
 
     def _source_key(self, call: Call) -> Key:
         if "?" in (source := call.headers["x-amz-copy-source"]):
@@ -153,9 +161,9 @@ class Operations:
         key: Key,
         body: Payload,
         description: Description,
-        condition: Condition | None,
         once: str | None,
         first_try: bool,
+        condition: Condition | None,
     ) -> Version:
         receipt = await self._guard.put(
             *key, data=description.data(), body=body, condition=condition, idempotency_key=once, first_try=first_try
@@ -174,8 +182,21 @@ class Operations:
                 return Condition(one_of=(file.version,))
         return Condition(one_of=())  # The guard still answers a resend whose first try is what changed the file.
 
+    async def _while_it_matches(
+        self, call: Call, condition: Condition | None, change: Callable[[Condition | None], Awaitable[T]]
+    ) -> T:
+        """The guard judges by version, and a newer version may have the same ETag, as after a change of metadata."""
+        for _ in range(_TRIES):
+            try:
+                return await change(condition)
+            except ConditionFailed:
+                condition = await self._condition(call) if condition and condition.one_of else None
+                if not (condition and condition.one_of):
+                    raise
+        raise Overtaken(_OUTRUN)
+
     async def delete(self, call: Call, body: Intake) -> web.StreamResponse:
-        await self._delete(call, call.key, await self._condition(call))
+        await self._while_it_matches(call, await self._condition(call), partial(self._delete, call, call.key))
         return web.Response(status=204)
 
     async def _delete(self, call: Call, key: Key, condition: Condition | None = None) -> None:
@@ -250,7 +271,8 @@ class Operations:
             pieces = checksums.joined(map(upload.pieces, chosen), listed, call.headers, type_)
             payload, description = await _gather(pieces, lambda: etag, upload.headers)
             try:
-                await self._store(call.key, payload, description, condition, once, not upload.in_doubt)
+                store = partial(self._store, call.key, payload, description, once, not upload.in_doubt)
+                await self._while_it_matches(call, condition, store)
             except OutcomeUnknown:
                 upload.in_doubt = etag
                 raise
