@@ -13,9 +13,10 @@ from test_rebooted_keepers import power_cut_under_a_put
 from siteswitch.guard import Condition, Missing
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.journal import LANES, Intent, Loss
+from siteswitch.protocol.keys import Revision
 from siteswitch.protocol.lost_writes import Dossier
 from siteswitch.protocol.operations import Failover, Reconcile, Rejoin, Resolve
-from siteswitch.protocol.repair import Evidence, holds_up_the_rest
+from siteswitch.protocol.repair import Evidence, Plan, decide, holds_up_the_rest
 from siteswitch.protocol.versions import show
 from siteswitch.recovery.losses.safekeeping import Safekeeper
 from siteswitch_lab.simulation.application import KIND, transact
@@ -188,6 +189,16 @@ def test_a_row_that_neither_site_has_holds_up_no_older_change():
     line, losses = Finding("f", key, 9, "maybe_lost", ("rows",)), {9: Loss(Intent(key, 9), certain=False)}
     unasked, asked = (Evidence(None, None, Dossier(), losses, {}, heard, give_up=False) for heard in (False, True))
     assert holds_up_the_rest(line, unasked) and not holds_up_the_rest(line, asked)
+
+
+def test_a_transaction_with_no_outcome_replaces_no_acknowledged_row():
+    key = KIND, "row-0"
+    lost = Finding("f", key, 5, "lost", ("rows",))
+    known = Dossier([lost, Finding("e", key, 9, "maybe_lost", ("rows",), "conflict", stranded=9)])
+    losses = {version: Loss(Intent(key, version), certain=version == 5) for version in (5, 9)}
+    stranded = {version: Revision(key, version) for version in losses}
+    decision = decide(lost, Evidence(None, None, known, losses, stranded, with_peer=True, give_up=False))
+    assert isinstance(decision, Plan)
 
 
 async def list_a_file_that_is_at_risk(scene):

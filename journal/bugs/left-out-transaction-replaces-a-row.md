@@ -1,0 +1,13 @@
+# A transaction that was left out replaced an acknowledged row
+
+**Found by** the simulator, in seed 39.
+
+**How it showed.** After restores and an incomplete failover, neither site had an acknowledged row. Its finding said that a later write had replaced it, and that write's said that it was left out.
+
+**Cause.** A later lost write that had turned up counted as replacing the row, though its transaction had no outcome, and could still be ended as left out.
+
+**Fix.** A row with no outcome replaces no row that is known to have committed.
+
+**Cost.** Such a row may have two conflicts where it had one.
+
+**Test.** tests/simulation/test_lost_keys.py, and that seed.
