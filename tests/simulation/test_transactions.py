@@ -584,8 +584,11 @@ def is_whole_or_absent(deleted, inserted):
 
 
 def test_the_delete_of_a_transaction_that_a_forced_failover_missed_stands():
-    async def script(*cast):
-        assert await miss_a_transaction_that_deletes(lambda deleted, _: deleted.deleted, *cast)
+    async def script(world, *cast):
+        assert await miss_a_transaction_that_deletes(lambda deleted, _: deleted.deleted, world, *cast)
+        west = world.storage.sites["west"]
+        of_the_insert = "restored" if west.rows[0].head((KIND, "row-1")) else "conflict"
+        assert {line.key[1]: line.state for line in west.findings()} == {"row-0": "restored", "row-1": of_the_insert}
 
     run(script)
 

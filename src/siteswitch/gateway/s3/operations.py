@@ -190,9 +190,10 @@ class Operations:
             try:
                 return await change(condition)
             except ConditionFailed:
-                condition = await self._condition(call) if condition and condition.one_of else None
-                if not (condition and condition.one_of):
+                newer = await self._condition(call) if condition and condition.one_of else None
+                if not (newer and newer.one_of) or newer == condition:
                     raise
+                condition = newer
         raise Overtaken(_OUTRUN)
 
     async def delete(self, call: Call, body: Intake) -> web.StreamResponse:
