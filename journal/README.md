@@ -148,7 +148,7 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [shared-content](shared-content.md) | Forty cells share one Cassandra without swamping it. |
 | [fewer-calls](fewer-calls.md) | Fewer calls to the central roles, and fewer steps at rest |
 | [carried-failover](carried-failover.md) | From a failover until every carried key is served |
-| [release-timings](release-timings.md) | Every alternating run of 0.6.0 |
+| [release-timings](release-timings.md) | Every alternating run of 0.6.0 and 0.6.1 |
 | [forty-cells-emergency](forty-cells-emergency.md) | Where forty cells' emergency spends its time |
 | [busy-pages-at-the-standby](busy-pages-at-the-standby.md) | The standby renders a busy page whose content trails. |
 

@@ -1,10 +1,55 @@
-# Timings of 0.6.0
+# Timings of 0.6.0 and 0.6.1
 
-This release changed the write path and the repair, and most of its figures came from a busy machine. This page has every run of its last four timings, on machines that ran nothing else.
+0.6.0 changed the write path and the repair, and most of its figures came from a busy machine. This page has every run of its last four timings, and of one for 0.6.1, on machines that ran nothing else.
 [Performance](../docs/performance.md) describes the loads.
 
 Each timing had a fresh virtual machine with 32 AMD EPYC threads. Its two sides ran in turn, three times each, with a new lab for each benchmark and no run to warm up.
 The host was shared, so the tables say how long the machine waited for it. Each cell lists the runs in order. Beside a target, misses are in bold.
+
+## What the fixes of 0.6.1 cost
+
+`9f1f878` has most of that release's fixes. Those that came after it were not timed. Each commit ran its own lab and checker, at 2,000 writes a second, 80 ms and 1,000 Mbit/s.
+
+Seventeen of the eighteen benchmarks passed the checker. **The last `emergency` of `9f1f878` has no verdict.** We stopped it after 103 s of about 180, when the time set for the whole timing ran out, and did not repeat it.
+Its log shows a failover of 2.4 s, with a complete report of 57,315 keys.
+
+| | Target | `bb02d29` (0.6.0) | `9f1f878` |
+| --- | --- | --- | --- |
+| `siteswitch bench pause --switches 5 --no-patroni` | | | |
+| A write of any kind: p50, ms | 110 for pages | **224**, **175**, **153** | **154**, **167**, **152** |
+| Its p99, ms | 200 | **1994**, **277**, **258** | **268**, **274**, **259** |
+| Its p99 during a switch, ms | | 2358, 1454, 653 | 788, 1398, 558 |
+| The median pause, s | | 0.287, 0.277, 0.230 | 0.329, 0.374, 0.356 |
+| The worst pause of five, which was always the first, s | 0.3 | **0.439**, **0.499**, **0.363** | **0.450**, **0.654**, **0.431** |
+| The worst gap with no switch, s | | 0.105, 0.089, 0.082 | 0.083, 0.074, 0.060 |
+| Switches aborted | 0 | 0, 0, 0 | 0, 0, 0 |
+| Writes failed in switches | 0 | **828**, **30**, 0 | 0, **134**, 0 |
+| Writes answered 503, over the whole load | | 3419, 83, 0 | 0, 147, 0 |
+| `siteswitch bench carried`, in which every put was carried | | | |
+| Lines `lost` or `dangling` | 0 | 0, 0, 0 | 0, 0, 0 |
+| Lines `stale`; `resurrected`; `maybe_lost` | | 66, 55, 63; 18, 24, 19; 3, 26, 4 | 55, 49, 51; 20, 20, 23; 0, 25, 0 |
+| Until writes open, s | 1 | **1.06**, **1.05**, **1.02** | **2.69**, **2.78**, **2.68** |
+| Until every carried key is served, s | 3 | 1.31, 1.35, 1.30 | 1.22, 1.32, 1.19 |
+| Reading the report, s | | 0.20, 0.25, 0.23 | 0.41, 0.35, 0.37 |
+| The old site's stores start, s | | 7.5, 8.8, 9.0 | 9.1, 9.1, 8.4 |
+| Rejoin and repair, s | | 4.4, 4.1, 4.3 | 3.1, 3.6, 3.3 |
+| `siteswitch bench emergency` | | | |
+| Until writes open, s | 1 | 0.87, 0.99, 0.94 | **2.78**, **2.69** |
+| Until the complete report, s | 2.5 | **2.62**, **2.82**, **2.57** | **2.56**, **2.60** |
+| Its lines | | 57352, 57490, 57313 | 57307, 57471 |
+| Reading it, s | | 1.17, 1.32, 1.40 | 1.82, 1.80 |
+| The old site's stores start, s | | 10.1, 10.3, 9.7 | 10.5, 10.4 |
+| Rejoin and repair, s | 8 | **12.6**, **12.5**, **12.6** | **12.3**, **13.1** |
+| Over all of a run's benchmarks | | | |
+| CPU-seconds used | | 6867, 6701, 6526 | 6679, 6590, 5726 (cut short) |
+| CPU-seconds waited for the host | | 93, 39, 7 | 14, 36, 9 |
+
+**Writes open about 1.7 s later after a failover.** That fits the new wait of a failover that comes within 3 s of the fault, as both of these do. The fixes were not timed apart, nor was a later failover.
+
+**The median pause is 0.08 s longer,** and the two ranges do not meet. Reading the large report takes 0.5 s longer. We did not look for the cause of either.
+
+The rejoin after carried puts is 1 s shorter. The ranges overlap for a write's latency, the worst pause, the time to the report and the large repair.
+Both commits failed writes, in the three runs that waited longest for the host. We do not know that the host caused it.
 
 ## The main job against 0.5.0
 
@@ -36,7 +81,7 @@ A bare write's median is 81 ms slower, which is [its second round trip](second-r
 
 ## The main job against `7da473c`
 
-These runs of `f854868` are the manual's table. Every benchmark that ran passed the checker.
+These runs of `f854868` were the manual's table for 0.6.0. Every benchmark that ran passed the checker.
 
 **The old commit's pause was not measured.** We gave it `--no-patroni`, an option that it lacks, and all three runs stopped at once. We did not repeat them.
 
