@@ -25,6 +25,7 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [receipts](receipts.md) | A site's own keepers proved that a put was never acknowledged, until the next page replaced that. |
 | [acknowledging-later](acknowledging-later.md) | A put is acknowledged only once its outcome is safe. |
 | [acknowledgements](acknowledgements.md) | What an answer may claim has one home, which every way in calls. |
+| [safe-reads](safe-reads.md) | A read of adopted rows waits, after its query, until the commits that it can have seen are safe. |
 | [basis](basis.md) | Every write has a basis, and the database refuses whatever crosses a later write. |
 | [releases-do-not-mix](releases-do-not-mix.md) | An upgrade stops the site. |
 | [undone-writes](undone-writes.md) | Nothing rests on a write that a database's takeover has undone. |

@@ -15,6 +15,8 @@ Each rule now has one home, which [Internals](../docs/development/internals.md#w
 | Who removes a refused replacement's staged file? | Its process tries again. An auditor, after some time. Or an auditor, on evidence. | On evidence: the transaction's lock is free, and no note names the file. A process may die, and a timer could take the file from a slow transaction. |
 | How is a lock told from data, when `add` made both? | Void whatever followed a read. Or only what followed a miss of that key and then a read. | The second. We tried the first, and a lock's next holder could no longer see its token. |
 
+What a read may show has [its own entry](safe-reads.md).
+
 ## What went wrong
 
 - We believed that a tombstone for an absent file replaces nothing, and wrote it at once. It exists for the case in which the other site has the file, and there it outlived a rollback.
@@ -22,15 +24,6 @@ Each rule now has one home, which [Internals](../docs/development/internals.md#w
 - Two tests asserted bugs: that a give-up ends the doubt, and that the resend of a put which a delete replaced is refused.
 
 ## What is left
-
-**A query can show a commit for one round trip before it is safe** (K128). Only the answers on which a retry acts now wait. None of these was built:
-
-| Option | Why not yet |
-| --- | --- |
-| Hold every result until the scribe says that earlier commits are safe | Each query would call the scribe. On a writer that always has a commit in flight, each would also wait for up to a round trip between the sites. |
-| Wait only if the query's tables have such a commit | `pg_locks` names the tables, but rows are streamed before it can be asked, and a busy table still pays. |
-| Have a failover apply an undecided transaction | Its rollback would have to be safe before its locks were freed, and a broken connection frees them at once. |
-| Commit in the database only once the outcome is safe | Reads would pay nothing, at every way in. It needs prepared transactions, which rule out `NOTIFY` and temporary tables, and it holds locks twice as long. It seems the best. |
 
 **A SQL `DELETE` that matches nothing leaves no tombstone,** so after an incomplete failover any `DELETE` keeps the rejoin from adding the old site's rows. They become conflicts.
 The first such `DELETE` is missed if it comes between the rejoin's look and its replay.

@@ -6,9 +6,8 @@
 
 **Cause.** A commit is visible for a round trip before its outcome is safe. Only transactions that wrote, and did not fail, waited for that.
 
-**Fix.** In part. The gateway holds back the violation of a unique, exclusion or foreign key until earlier commits are safe. So does Django with the answer to a `POST` or the like that has read and committed nothing.
-**A plain query still shows such a commit,** and so does a constraint's error in a Django job or on an application's own connection. See [the options](../acknowledgements.md).
+**Fix.** A read's result or error waits until every commit that the database shows is safe: at the gateway, in Django's requests and jobs, and in `guard.transaction`. See [the options](../safe-reads.md).
 
-**Cost.** One round trip between the sites for each such error or request.
+**Cost.** One more query to the database for each read. Just after a commit, also about a round trip between the sites, and a scribe must be in office.
 
-**Test.** See `test_a_unique_violation_is_told_only_once_earlier_commits_are_safe` in tests/gateway/test_connections.py, the expected failure after it, and `a_retry_that_finds_its_work_done_waits_until_that_is_safe` in tests/adoption/answering.py.
+**Test.** tests/adoption/test_unsafe_reads.py, and `test_a_row_is_shown_only_once_its_commit_is_safe` in tests/gateway/test_connections.py.

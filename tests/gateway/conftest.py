@@ -84,7 +84,7 @@ class Referee:
     def __init__(self):
         self.has_lease, self.commits = True, 0
         self.transactions = self
-        self.before_commit = self.after_commit = self.await_earlier = lambda: asyncio.sleep(0)
+        self.before_commit = self.after_commit = self.await_seen = lambda: asyncio.sleep(0)
 
     def may_read(self):
         return self.has_lease

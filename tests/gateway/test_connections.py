@@ -144,7 +144,7 @@ async def test_an_error_at_the_commit_takes_the_place_of_success(gateway):
         assert (errors([error]), ready[5:]) == (["ERROR 23505"], b"I")
 
 
-@pytest.mark.parametrize("after", [(), (wire.close_portal(b""),)])
+@pytest.mark.parametrize("after", [(), (wire.close_portal(b""),), (wire.message(wire.FLUSH),)])
 @pytest.mark.parametrize("rows", [1, 20_000])
 async def test_a_refusal_takes_the_place_of_an_extended_querys_success(gateway, rows, after):
     sql = b"INSERT INTO t SELECT 13 FROM generate_series(1, %d) RETURNING n" % rows
@@ -285,15 +285,14 @@ async def test_a_unique_violation_is_told_only_once_earlier_commits_are_safe(gat
         await connection.execute(f"CREATE TEMP TABLE paid (n int UNIQUE INITIALLY {when}); INSERT INTO paid VALUES (1)")
         with pytest.raises(psycopg.errors.UniqueViolation):
             await connection.execute("INSERT INTO paid VALUES (%s)", [1])
-        gateway.await_earlier = _is_unsafe
+        gateway.await_seen = _is_unsafe
         with pytest.raises(psycopg.errors.CannotConnectNow):
             await connection.execute("INSERT INTO paid VALUES (%s)", [1])
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K128: a query waits for no earlier commit.")
 async def test_a_row_is_shown_only_once_its_commit_is_safe(gateway):
     async with await psycopg.AsyncConnection.connect(gateway.url, autocommit=True) as connection:
         await connection.execute("CREATE TEMP TABLE paid (n int); INSERT INTO paid VALUES (1)")
-        gateway.await_earlier = _is_unsafe
+        gateway.await_seen = _is_unsafe
         with pytest.raises(psycopg.errors.CannotConnectNow):
             await connection.execute("TABLE paid")

@@ -144,12 +144,16 @@ def _conclude(request: HttpRequest, whole: RequestTransaction, response: HttpRes
 
 
 def _doubt(whole: RequestTransaction, status: int) -> GuardError | None:
-    """A request that was meant to write, and did not, may have found its work done by a commit that is not safe yet."""
-    if not (whole.is_safe or whole.outcome.took_effect or whole.outcome.files) and status < 500 and current().sources:
-        try:
-            guard().run(lambda opened: opened.transactions.await_earlier())
-        except GuardError as error:
-            return error
+    """No answer shows a commit that is not safe yet. One that finds its work done acknowledges that commit, too."""
+    wrote_nothing = not (whole.is_safe or whole.outcome.took_effect or whole.outcome.files)
+    try:
+        if status < 500:
+            if wrote_nothing and current().sources:
+                guard().run(lambda opened: opened.transactions.await_earlier())
+            else:
+                current().await_seen()
+    except GuardError as error:
+        return error
     return None
 
 

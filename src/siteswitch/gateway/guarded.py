@@ -9,7 +9,8 @@ from siteswitch.gateway import database
 from siteswitch.gateway.connection import End
 from siteswitch.gateway.listener import Listener
 from siteswitch.gateway.sql.channel import outside
-from siteswitch.guard import Guard, GuardError, Unavailable, WrongSite, transactions
+from siteswitch.gateway.sql.transaction import Transaction
+from siteswitch.guard import Guard, GuardError, Unavailable, transactions
 from siteswitch.guard.counting import counted
 from siteswitch.stores.postgres.database import Database
 
@@ -59,12 +60,9 @@ class Guarded:
     def is_deposed(self) -> bool:
         return bool(self._checked) and not self._is_at_the_primary()
 
-    async def await_earlier(self) -> None:
+    async def await_seen(self) -> None:
         if not self.drafts:
-            try:
-                await self._guard.transactions.await_earlier()
-            except WrongSite:  # A standby has only safe commits, but a site that has lost a failover has others.
-                await self.expect_read()
+            await self._guard.transactions.await_seen()
 
     def may_read(self) -> bool:
         return self._guard.may_read() and self._is_at_the_primary()
@@ -82,7 +80,12 @@ class Guarded:
             with suppress(GuardError):
                 await self._guard.expect_write()
 
-    async def commit(self, transaction: transactions.Driver) -> None:
+    async def commit(self, transaction: Transaction) -> None:
         with counted("commit"):
             journal = self._guard.transactions
-            await transactions.commit(transaction, lambda step: outside(partial(step, journal)), migration=self.drafts)
+            await transactions.commit(
+                transaction,
+                lambda step: outside(partial(step, journal)),
+                migration=self.drafts,
+                has_read=transaction.has_read,
+            )

@@ -1,7 +1,8 @@
 """Sessions in which an application's migration tool runs at the standby. See sql/adopted/drafts.sql."""
 
 from siteswitch.gateway.guarded import Guarded
-from siteswitch.guard import Unavailable, transactions
+from siteswitch.gateway.sql.transaction import Transaction
+from siteswitch.guard import Unavailable
 
 
 class Drafting(Guarded):
@@ -19,7 +20,7 @@ class Drafting(Guarded):
     async def await_opening(self) -> None:
         pass
 
-    async def commit(self, transaction: transactions.Driver) -> None:
+    async def commit(self, transaction: Transaction) -> None:
         if await transaction.fetch("SELECT WHERE pg_catalog.current_setting('siteswitch.watched', true) = 'on'"):
             await transaction.fetch("SELECT FROM siteswitch_tables.hand_over()")  # Deferred triggers may change rows.
             await transaction.fetch("SELECT FROM siteswitch_tables.keep_drafts()")

@@ -15,7 +15,7 @@ from typing import Any, ClassVar, NamedTuple, TypeVar
 
 from siteswitch.guard import arguments
 from siteswitch.guard.carrying import OnLoop, Row, Transactions, carry
-from siteswitch.guard.errors import InvalidRequest, OutcomeUnknown, Unavailable
+from siteswitch.guard.errors import GuardError, InvalidRequest, OutcomeUnknown, Unavailable
 from siteswitch.protocol.proofs import Proofs
 from siteswitch.protocol.transactions import MAX_BYTES, MAX_NAMES_BYTES, MAX_ROW_NAME_BYTES, MAX_ROWS, table_of
 from siteswitch.protocol.versions import Version
@@ -176,6 +176,10 @@ class Block:
             raise
         self._open.setdefault(id(self._connection), self)
 
+    def may_show_rows(self, error: BaseException) -> bool:
+        """Whether the error that ends it may tell of what it has read, as a unique violation does."""
+        return self.commits and isinstance(error, Exception) and not isinstance(error, GuardError)
+
     async def leave(self, *, failed: bool) -> None:
         """Unless it `failed`, one that `commits` is then ready for that."""
         if self._open.get(id(self._connection)) is self:
@@ -190,7 +194,10 @@ class Block:
                 raise
 
 
-async def commit(connection: Any, on_loop: OnLoop, *, migration: bool = False, sequel: str = "") -> Version:
+async def commit(
+    connection: Any, on_loop: OnLoop, *, migration: bool = False, sequel: str = "", has_read: bool = True
+) -> Version:
+    """Once it returns, no failover can undo what the transaction has changed, nor what it `has_read`."""
     try:
         rows, wrote, tried, unverified, actor, deletes, proofs = await _changes(connection, on_loop)
         if deletes := deletes and not migration:
@@ -199,6 +206,8 @@ async def commit(connection: Any, on_loop: OnLoop, *, migration: bool = False, s
             await on_loop(lambda journal: journal.await_earlier(deletes=deletes))
             await _expect_in_time(connection)
             await query(connection, _AWAIT_REPLICA)
+        elif has_read and not rows and not migration:
+            await on_loop(Transactions.await_seen)
         if (wrote or tried) and not rows and not migration:  # The triggers may have been lost, too.
             await on_loop(Transactions.expect_whole)
         if unverified:

@@ -2,7 +2,7 @@
 
 from siteswitch.protocol.journal import Fate
 from siteswitch.protocol.messages.scribes import AwaitEarlier, Conclude, Extend
-from siteswitch.protocol.versions import Version
+from siteswitch.protocol.versions import NEWER_THAN_ANY, Version
 from siteswitch.runtime import clock
 from siteswitch.runtime.tasks import Signal
 from siteswitch.scribe.term import Term
@@ -63,10 +63,11 @@ async def carry_on(term: Term, call: Extend | Conclude) -> Version | None:
 
 async def await_earlier(term: Term, call: AwaitEarlier) -> Version | None:
     if call.site != term.state.writer or (call.deletes and term.state.alone):
-        return 0
-    placed, left_out = [version for version in term.open if version in term.order], term.order.left_out_through
+        return None if call.seen else 0  # A reader will hear from its lease how the writes have moved.
+    through, left_out = call.seen or NEWER_THAN_ANY, term.order.left_out_through
+    placed = [version for version in term.open if version in term.order and version <= through]
     if not await term.changed.until(lambda: term.state.is_promoted(0) and term.open.keys().isdisjoint(placed), _WAIT_S):
         return None
     deleted = term.last_row_delete
-    await term.make_all_safe(_WAIT_S)
+    await (term.make_safe(term.last_transaction, _WAIT_S) if call.seen else term.make_all_safe(_WAIT_S))
     return deleted if term.order.left_out_through == left_out else 0

@@ -4,6 +4,7 @@ The server answers in order, and after an error in the extended protocol it skip
 Nothing is ever sent behind a Sync, a Query or a function call until that has been answered.
 """
 
+import re
 from collections import deque
 from collections.abc import Callable
 from enum import Enum, auto
@@ -34,8 +35,11 @@ _LAST_REPLIES = {
     wire.CALL: b"Z",
 }
 _FLUSH = wire.message(wire.FLUSH)
-_CONFLICTS_WITH_ROWS = (b"23001", b"23503", b"23505", b"23P01")
-"""The violations of foreign keys, and of unique and exclusion constraints."""
+_BLIND_ERRORS = (b"25", b"40", b"42", b"55", b"57")
+"""The classes of errors that tell nothing of rows: those of a transaction's state, of syntax, locks and cancels."""
+_TELLS_OF_ROWS = re.compile(rb"SELECT|FETCH|MOVE|CALL|DO|.* 0$")
+"""Such tags. The count of a statement that has changed rows holds only if they commit, which waits for all before."""
+_UNCONFIRMED_BYTES = 1 << 20
 _SUCCESSES = b"Cs"
 """CommandComplete and PortalSuspended."""
 _CUT_SHORT = wire.Fatal("08007", "The session ended after a commit, and before its answer was complete.").reply
@@ -57,7 +61,9 @@ class Backend:
         self.failed = False
         """There has been an error since the client was last told that the session is ready."""
         self.shows_rows = False
-        """An error tells of other transactions' rows. Nothing is released until those are safe."""
+        """A reply since the last release may tell of another transaction's commit."""
+        self.unconfirmed: list[bytes] = []
+        """What has been released, and waits until those commits are safe."""
         self.farewell = b""
         """The error with which the server has ended the connection."""
         self.completion = b""
@@ -71,6 +77,10 @@ class Backend:
         self._held_bytes = 0
         self._partial = bytearray()
         self._wanted = self._streaming = 0
+
+    @property
+    def is_full(self) -> bool:
+        return sum(map(len, self.unconfirmed)) > _UNCONFIRMED_BYTES
 
     def send(self, sink: Sink, *requests: bytes, undo: Callable[[], None] | None = None) -> None:
         self.to_server += requests
@@ -92,6 +102,7 @@ class Backend:
         """
         if reply[0] in _SUCCESSES and self._held_bytes > PIECE_BYTES // 2:
             self.release()
+        self.shows_rows |= reply[0] in b"ADdV"  # A notification, a row, COPY's data or a function's result.
         self._held.append(reply)
         self._held_bytes += len(reply)
         if self._held_bytes > PIECE_BYTES and reply[0] != wire.NOTICE:
@@ -113,10 +124,8 @@ class Backend:
                 return
 
     def release(self) -> None:
-        if self.shows_rows:
-            return
-        self.to_client += self._held
-        self._held, self._held_bytes = [], 0
+        (self.unconfirmed if self.shows_rows or self.unconfirmed else self.to_client).append(b"".join(self._held))
+        self._held, self._held_bytes, self.shows_rows = [], 0, False
 
     def complete(self) -> None:
         if self.completion:
@@ -125,7 +134,6 @@ class Backend:
 
     def tell_ready(self) -> None:
         self.failed, self.committed, self.offset = False, False, 0
-        self.complete()
         self._held.append(b"Z\0\0\0\5E" if self.aborted else b"Z\0\0\0\5T" if self.in_block else b"Z\0\0\0\5I")
         self.release()
 
@@ -134,12 +142,16 @@ class Backend:
 
         Drivers raise any error that precedes ReadyForQuery, so after a commit none may read as a rollback.
         """
-        if reply and not self._streaming:
+        if reply and (self.unconfirmed or not self._streaming):
             self.to_client.append(_CUT_SHORT if self.committed else reply)
 
     def receive(self, data: bytes) -> None:
         if self._streaming:
-            self.to_client.append(piece := data[: self._streaming])
+            piece = data[: self._streaming]
+            if self.unconfirmed:  # The rest of a row shares the fate of its beginning.
+                self.unconfirmed[-1] += piece
+            else:
+                self.to_client.append(piece)
             data, self._streaming = data[len(piece) :], self._streaming - len(piece)
         elif self._partial:
             self._partial += data
@@ -177,6 +189,7 @@ class Backend:
             return None
         if kind == wire.COMPLETE:
             self.tag, self.aborted = reply[5:-1], False
+            self.shows_rows |= isinstance(sink, Client) and bool(_TELLS_OF_ROWS.match(self.tag))
             self.in_block |= self.tag in (b"BEGIN", b"START TRANSACTION")
         elif kind in _SUCCESSES:
             self.tag = b"FETCH"
@@ -215,13 +228,14 @@ class Backend:
         else:
             if kind == wire.NOTICE:
                 self.complete()
+                self.shows_rows = True
             self.tell(reply)
             if kind == wire.NOTICE or not (self.due or self._held[:-1]):
                 self.release()
 
     def _fail(self, reply: bytes, sink: Sink) -> None:
         self.failed, self.aborted, self.copying = True, True, False
-        self.shows_rows |= wire.fields(reply).get(b"C") in _CONFLICTS_WITH_ROWS
+        self.shows_rows |= not wire.fields(reply)[b"C"].startswith(_BLIND_ERRORS)
         if isinstance(sink, list):
             sink.append(reply)
         else:

@@ -29,8 +29,8 @@ async def outside(errand: Callable[[], Awaitable[T]]) -> T:
 
 
 class Channel:
-    def __init__(self, await_earlier: Errand) -> None:
-        self._await_earlier = await_earlier
+    def __init__(self, await_seen: Errand) -> None:
+        self._await_seen = await_seen
         self.inbox, self.backend = Inbox(), Backend()
         self.client_gone = self.server_gone = self.stopping = False
         self.committing = False
@@ -39,7 +39,18 @@ class Channel:
     def more(self) -> Awaitable[None]:
         if self.server_gone or (self.client_gone and not self.committing):
             raise ConnectionError
-        return _suspend(None)
+        return self.confirm() if self.backend.unconfirmed and not self.committing else _suspend(None)
+
+    async def confirm(self) -> None:
+        """Send what has been released, once no failover can undo the commits that it tells of."""
+        backend = self.backend
+        while count := len(backend.unconfirmed):
+            try:
+                await outside(self._await_seen)
+            except Unavailable as error:
+                raise Fatal("57P03", str(error)) from error
+            backend.to_client += backend.unconfirmed[:count]
+            del backend.unconfirmed[:count]
 
     async def request(self, limits: Mapping[int, int] = LOGGED_IN) -> bytes:
         """It first drops whatever is left of the last one."""
@@ -48,7 +59,7 @@ class Channel:
         while not (request := self.inbox.take(limits)):
             if self.stopping:
                 raise Fatal("57P01", "The gateway is stopping.")
-            await (self.replies() if self.backend.shows_rows else self.more())
+            await self.more()
         if request[0] == wire.TERMINATE:
             raise ConnectionError
         return request
@@ -69,13 +80,8 @@ class Channel:
                 await self._copy(request)
             else:
                 await self.more()
-        if backend.shows_rows:
-            try:
-                await outside(self._await_earlier)
-            except Unavailable as error:
-                raise Fatal("57P03", str(error)) from error
-            backend.shows_rows = False
-            backend.release()
+        if backend.unconfirmed and not self.committing:
+            await self.confirm()
 
     async def _copy(self, request: bytes) -> None:
         """libpq sends a Sync before it knows of the COPY. The server ignores that, so it must not pass for a commit."""

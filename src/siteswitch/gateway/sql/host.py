@@ -2,7 +2,7 @@
 
 from typing import Protocol
 
-from siteswitch.guard.transactions import Driver
+from siteswitch.gateway.sql.transaction import Transaction
 
 
 class Host(Protocol):
@@ -30,7 +30,7 @@ class Host(Protocol):
     def is_deposed(self) -> bool:
         """Whether another server is known to have taken over from this session's."""
 
-    async def await_earlier(self) -> None:
+    async def await_seen(self) -> None:
         """Wait until no failover can undo a commit that the session has seen. Raises `Unavailable`."""
 
     def writable(self) -> bool: ...
@@ -38,5 +38,5 @@ class Host(Protocol):
     async def await_opening(self) -> None:
         """Wait, if this site is about to take the writes."""
 
-    async def commit(self, transaction: Driver) -> None:
+    async def commit(self, transaction: Transaction) -> None:
         """As `Guard.commit`. It runs inside the session, so it may await only the transaction and `outside`."""

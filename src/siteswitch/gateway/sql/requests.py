@@ -64,7 +64,7 @@ class Requests:
 
     async def serve(self) -> None:
         channel, backend = self._channel, self._backend
-        self._ready()
+        await self._ready()
         while True:
             request = await channel.request()
             kind = request[0]
@@ -72,7 +72,8 @@ class Requests:
                 await self._sync()
             elif kind == wire.FLUSH:
                 await channel.replies()
-                backend.release()
+                if not channel.inbox.buffer.startswith(SYNC):  # A success that has been sent cannot be retracted.
+                    backend.release()
             elif not backend.skipping and kind not in (wire.COPY_DATA, wire.COPY_DONE, wire.COPY_FAIL):
                 if not (self._begun or backend.in_block or self._host.writable()):
                     await outside(self._host.await_opening)  # A transaction that began sooner could not write.
@@ -108,7 +109,10 @@ class Requests:
         if verb in (Verb.DEALLOCATE, Verb.SIMPLE):
             self._transaction.has_probe = False
 
-    def _ready(self) -> None:
+    async def _ready(self) -> None:
+        self._backend.complete()
+        self._backend.release()
+        await self._channel.confirm()  # While the session still knows whether it has committed.
         self._begun = self._executed = self._unreported = False
         if not self._backend.in_block:
             self._portals.clear()
@@ -140,7 +144,7 @@ class Requests:
     async def _sync(self) -> None:
         backend = self._backend
         if backend.committed and not (self._begun or backend.skipping):
-            return self._ready()  # The commit had a Sync of its own, and its success must not depend on another.
+            return await self._ready()  # The commit had its own Sync, and its success must not depend on another.
         if backend.in_block or not self._executed or await self._guard(_OWN_COMMIT, implicit=True) is None:
             await self._end_unguarded([SYNC])
         return await self._answer()
@@ -155,7 +159,7 @@ class Requests:
             except ServerError as error:
                 backend.retract()
                 self._refuse(error.reply)
-        self._ready()
+        await self._ready()
 
     async def _run_to_ready(self, request: bytes) -> None:
         """A simple query or a function call."""
@@ -269,7 +273,7 @@ class Requests:
             return False
         finally:
             self._channel.committing = False
-        backend.committed = True
+        backend.committed, backend.shows_rows = True, False
         return True
 
     def _refuse(self, reply: bytes) -> None:

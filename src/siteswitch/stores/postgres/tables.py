@@ -334,6 +334,12 @@ class Tables:
         self._life_without_strays = "" if row["stray"] else row["life"]
         return row
 
+    async def newest_above(self, version: Version) -> Version:
+        """The highest version of an adopted row, or 0 if none is above this one."""
+        sql = f"""SELECT version FROM revisions WHERE version > $1 AND position('{TABLE}'::bytea IN key) = 1
+                  ORDER BY version DESC LIMIT 1"""
+        return int(await self.database.value(f"SELECT coalesce(({sql}), 0)", version))
+
     async def unplaced(self) -> dict[Key, tuple[Version, str]]:
         """The rows that their tables cannot take, with the version and the reason."""
         sql = f"SELECT kind, name, {_SCHEMA}.head_version(kind, name), problem FROM {_SCHEMA}.unplaced"

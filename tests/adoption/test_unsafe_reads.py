@@ -1,0 +1,122 @@
+"""No way in shows a commit that a failover can still undo."""
+
+import contextlib
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+import psycopg
+import pytest
+
+from siteswitch.guard import OutcomeUnknown, SyncGuard, Unavailable, load_config
+from siteswitch.guard.transactions import _Pending
+from siteswitch_lab import gateways, http
+
+pytestmark = pytest.mark.defaults
+
+LOOK, PAY = "SELECT title FROM public.wiki_page", "INSERT INTO public.wiki_page VALUES (%s, 'text')"
+JOB = """
+import sys
+from django.db import IntegrityError
+from siteswitch.guard import Unavailable
+for title in map(str.strip, sys.stdin):
+    try:
+        print({}, flush=True)
+    except (IntegrityError, Unavailable) as error:
+        print(isinstance(error, IntegrityError), flush=True)
+"""
+WAYS = ("query", "stream", "clash", "block", "block's clash", "request", "job", "job's clash")
+
+
+def _query(connection, sql, title):
+    titles = []
+    with contextlib.suppress(psycopg.OperationalError):
+        titles.extend(row[0] for row in connection.cursor().stream(sql))
+    return title in titles
+
+
+def _clash(connection, title, block=contextlib.nullcontext):
+    try:
+        with block(connection):
+            connection.execute(PAY, [title])
+    except (psycopg.errors.UniqueViolation, psycopg.OperationalError, Unavailable) as error:
+        return isinstance(error, psycopg.errors.UniqueViolation)
+
+
+def _block(guard, connection, title):
+    with contextlib.suppress(Unavailable), guard.transaction(connection):
+        return (title,) in connection.execute(LOOK).fetchall()
+
+
+def _request(url, title):
+    with contextlib.suppress(OSError):
+        return bool(http.get(f"{url}/wiki/{title}/", seconds=60))
+
+
+def _job(job, title):
+    print(title, file=job.stdin, flush=True)
+    return {"True\n": True, "False\n": False}[job.stdout.readline()]
+
+
+@pytest.fixture(scope="module")
+def shown(app, django_site):
+    """Whether each way shows a row that was committed just after its site had been cut off."""
+    for site in ("east", "west"):
+        django_site.manage(site, "migrate")
+    app.must("adopt", "--overwrite-standby")
+    django_site.start("east")
+    path, env = app.path.with_name("django-east.toml"), django_site.environments["east"]
+    app.path_of("east").write_text(path.read_text() + gateways.settings(app.lab))
+
+    def direct():
+        url, password = app.login("east")
+        return stack.enter_context(psycopg.connect(url, password=password, autocommit=True))
+
+    def proxied():
+        login = {"user": env["PGUSER"], "password": env["PGPASSWORD"], "dbname": env["PGDATABASE"]}
+        address = {"host": gateways.host_of(app.lab, "east"), "port": gateways.SQL_PORT}
+        return stack.enter_context(contextlib.closing(psycopg.connect(**address, **login, autocommit=True)))
+
+    def job(answer):
+        command = [sys.executable, "manage.py", "shell", "-v0", "-c", JOB.format(answer)]
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+        return partial(_job, stack.enter_context(subprocess.Popen(command, **pipes, **django_site._options("east"))))
+
+    def look(title):
+        with ThreadPoolExecutor(len(ways)) as pool:
+            return dict(zip(WAYS, pool.map(lambda way: bool(way(title)), ways), strict=True))
+
+    async def commit_unheard(pending):
+        app.lab.cut("east", "west")
+        app.lab.cut("east", "witness")
+        await commit(pending)
+        found.update(look("unsafe"))
+        raise OutcomeUnknown
+
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(gateways.serving(app.lab, "east", app.path_of("east")))
+        guard = stack.enter_context(SyncGuard(load_config(path), "east"))
+        ways = [
+            partial(_query, proxied(), LOOK),
+            partial(_query, proxied(), "SELECT title, repeat('x', 3000000) FROM wiki_page"),
+            partial(_clash, proxied()),
+            partial(_block, guard, direct()),
+            partial(_clash, direct(), block=guard.transaction),
+            partial(_request, django_site.url("east")),
+            job("Page.objects.filter(title=title).exists()"),
+            job("Page.objects.create(title=title)"),
+        ]
+        with guard.transaction(payer := direct()):
+            payer.execute(PAY, ["safe"])
+        assert look("safe") == dict.fromkeys(WAYS, True)
+        commit, found = _Pending.commit, {}
+        stack.enter_context(pytest.MonkeyPatch.context()).setattr(_Pending, "commit", commit_unheard)
+        with pytest.raises(OutcomeUnknown), guard.transaction(payer):
+            payer.execute(PAY, ["unsafe"])
+    return found
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_a_commit_that_no_other_place_has_heard_of_is_not_shown(shown, way):
+    assert not shown[way]
