@@ -12,4 +12,4 @@
 
 **Test.** `test_transactions_that_a_forced_failover_missed_are_replayed_with_their_deletes` in tests/adoption/test_losses.py, and its twin in tests/simulation/test_transactions.py.
 
-**Since then,** [missed deletes stand at the rejoin](rejoin-puts-a-deleted-row-back.md). That splits a transaction again where it cannot be replayed whole, so the simulator's test is an expected failure.
+**Since then,** [missed deletes stand at the rejoin](rejoin-puts-a-deleted-row-back.md). A transaction is [replayed whole or kept whole](../missed-transactions.md).

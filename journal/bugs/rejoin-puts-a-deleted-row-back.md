@@ -6,12 +6,8 @@
 
 **Cause.** Every row of a voided transaction became a conflict, so that none was applied in part.
 
-**Fix.** If the missed transactions include a delete and none of their rows has changed, the rejoin replays them all as one, before the old site serves. Otherwise it applies the deletes of unchanged rows alone, and the rest become conflicts. A replay is rolled back unless it changes exactly the missed rows.
+**Fix.** The rejoin replays each missed transaction that fits, whole, as the standby would, and checks the foreign keys itself. Any other stays whole as conflicts, and a tombstone withholds each version that it deleted. A restored database that takes no transaction yet gets the same at the end of its repair. [Two earlier fixes](../missed-transactions.md) failed.
 
-The first fix replayed only the transactions that deleted, and let cascades and triggers run. An independent check showed it deleting rows that an earlier transaction had moved to another parent, applying half of a transfer, and paying a refund twice.
-
-**Still open.** A delete stays a conflict, and its row is served, if a later row refers to it or a trigger would write another row. So does one whose key was inserted again, unless all can be replayed, and any at a writer whose restored database still lacks rows.
-
-**Cost.** A delete that is applied alone lacks the rest of its transaction until those conflicts are settled.
+**Cost.** A replay locks its tables against writers until it commits. A later row can refer to a withheld one until that conflict is settled.
 
 **Test.** tests/simulation/test_lost_keys.py and tests/adoption/test_losses.py.

@@ -165,8 +165,7 @@ async def rejoin_with_unseen_deletes_of_rows(scene):
     await asyncio.sleep(2)
     with faults.stopped("west"):
         await asyncio.sleep(5)
-        for name in names:
-            assert (await transact(world, "east-web-0", [name], deletes=1)).outcome == "acknowledged"
+        assert (await transact(world, "east-web-0", names, deletes=2)).outcome == "acknowledged"
         scene.ending.enter_context(faults.stopped("east", "witness"))
         world.storage.sites["east"].rows[0].outbox = []
     await asyncio.sleep(3)

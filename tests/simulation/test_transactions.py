@@ -593,7 +593,6 @@ def test_the_delete_of_a_transaction_that_a_forced_failover_missed_stands():
     run(script)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="If it cannot be replayed, its deletes stand alone.")
 def test_a_transaction_that_a_forced_failover_missed_is_applied_whole_or_not_at_all():
     assert holds(partial(miss_a_transaction_that_deletes, is_whole_or_absent), Layout())
 

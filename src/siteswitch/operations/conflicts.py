@@ -22,6 +22,7 @@ from siteswitch.protocol.versions import Version, show
 from siteswitch.recovery.losses.accounts import expect_whole
 from siteswitch.recovery.repair.dates import dated_anew
 from siteswitch.recovery.repair.means import Means, over, repair_writer
+from siteswitch.recovery.repair.missed_rows import is_withheld, release_references
 from siteswitch.recovery.repair.rows import keep_rows
 from siteswitch.recovery.report.actors import with_actors
 from siteswitch.runtime.faults import FAULTS
@@ -147,7 +148,9 @@ async def _settle(run: Run, order: operations.Resolve, conflicts: list[Finding],
         if order.keep == "stranded":
             kept = await _keep_stranded(site, order)
         elif not (kept := await _kept_already(site, conflicts)):
-            _require_expected(order, (await site.stores.heads([order.key])).get(order.key))
+            _require_expected(order, head := (await site.stores.heads([order.key])).get(order.key))
+            if await is_withheld(site, head):
+                await _release(site, order)
     except Ended as ending:
         if ending.outcome == "refused" and not (order.dry_run or in_doubt):
             await claims.let_go(site, held)
@@ -177,6 +180,16 @@ def _require_expected(order: operations.Resolve, head: Head | None) -> None:
         raise Ended("refused", changed, "Compare the two writes again.")
 
 
+async def _release(site: Site, order: operations.Resolve) -> None:
+    """A withheld row's conflict stays for as long as any row refers to it."""
+    try:
+        with repair_writer(site) as writer:
+            await release_references(site, writer, order.key, cascading=order.keep == "stranded", dry_run=order.dry_run)
+    except GuardError as error:
+        outcome: operations.Outcome = "unknown" if isinstance(error, OutcomeUnknown) else "refused"
+        raise Ended(outcome, f"The conflict stays: {error}", "Then run the same command again.") from error
+
+
 async def _keep_stranded(site: Site, order: operations.Resolve) -> Version:
     """Write it over the head that was checked, and no other. Returns the conflict's version."""
     key = order.key
@@ -190,7 +203,11 @@ async def _keep_stranded(site: Site, order: operations.Resolve) -> Version:
         return kept  # An earlier try wrote it, and ended before it could say so.
     _require_expected(order, head)
     lineage = Lineage(await site.stores.shard(key).losses_above([(key, 0)]), {revision.version: revision}, head)
-    if head and (head.deleted or head.last_delete > lineage.first_written(revision.version)):
+    if await is_withheld(site, head):
+        if revision.deleted:
+            await _release(site, order)
+            return kept
+    elif head and (head.deleted or head.last_delete > lineage.first_written(revision.version)):
         if revision.deleted:
             next_step = "Close the conflict with `conflicts resolve --keep current`."
             raise Ended("refused", "That write is a delete, and the key has been deleted again since.", next_step)

@@ -1,6 +1,7 @@
 """Repairs every open finding that can be repaired now. A controller runs it at the writing site."""
 
 import contextlib
+from functools import partial
 
 from siteswitch.operations.peer import await_marks, await_peer, is_silent, usable_cells
 from siteswitch.operations.repair import Repairs
@@ -12,7 +13,10 @@ from siteswitch.protocol.journal import State
 from siteswitch.protocol.messages.scribes import Covered
 from siteswitch.protocol.naming import shard_name
 from siteswitch.recovery.losses.accounts import recall_failover
+from siteswitch.recovery.rejoin.deleted_rows import apply_deleted_rows, serves_deleted_rows
+from siteswitch.replication.trust.watermarks import UNREACHABLE_S
 from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.retry import persist
 from siteswitch.runtime.tasks import together
 
 _EVICTED_S = 3.0
@@ -46,6 +50,8 @@ async def reconcile(
     repairs.owed |= bool(state.uncovered and repairs.peer_cells)
     behind = await _hand_over(run, repairs) if repairs.owed or (repairs.peer_cells and repairs.operations) else ""
     ended = await _sum_up(run, order, repairs, state.operation, behind)
+    if run.operation.counts.get("conflict") and repairs.peer_cells and await serves_deleted_rows(site, state):
+        ended = await _withhold_late(run, order, repairs, state)
     if order.give_up_on and (lost := run.operation.counts.get("given_up")):
         loss = f"The report lists {counted(lost, 'key')} as given up for good."
         ended = Ended(ended.outcome, f"{loss} {ended.happened}", ended.next_step)
@@ -53,6 +59,17 @@ async def reconcile(
     if state.uncovered and held_by_all and ended.outcome == "done":
         await site.journal.amend(Covered(site.name, state.uncovered))
     return ended
+
+
+async def _withhold_late(run: Run, order: operations.Reconcile, repairs: Repairs, state: State) -> Ended:
+    """No conflict may leave a deleted row served. A restored database takes no transaction before its repair."""
+    left = await persist(partial(apply_deleted_rows, run.site, state), UNREACHABLE_S)
+    repairs.owed = True
+    ended = await _sum_up(run, order, repairs, state.operation, await _hand_over(run, repairs))
+    if not left or ended.outcome != "done":
+        return ended
+    happened = f"{counted(len(left), 'deleted row')} could not be taken out of the tables. {ended.happened}"
+    return Ended("needs_attention", happened, "Mend what `check` names, then run `reconcile`.")
 
 
 async def _is_gone(run: Run, state: State) -> bool:

@@ -4,18 +4,17 @@ import asyncio
 import contextlib
 import random
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass, field
-from typing import Any, Literal
 
 from siteswitch.guard import OutcomeUnknown, Refused, carrying
 from siteswitch.protocol.cases import LOST, newest_by_key
 from siteswitch.protocol.holes import is_hole
 from siteswitch.protocol.keys import Key, Revision
 from siteswitch.protocol.lost_writes import REPLACED
-from siteswitch.protocol.versions import NEWER_THAN_ANY, Version, epoch_of, show
+from siteswitch.protocol.versions import Version, epoch_of, show
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.stores.base import Floors
 from siteswitch_lab.simulation.stores.rows import MemoryRows
+from siteswitch_lab.simulation.transaction import Transaction
 from siteswitch_lab.simulation.world import Gone, World
 
 KIND = "table:rows"
@@ -23,44 +22,6 @@ _NAMES = [f"row-{number}" for number in range(12)]
 _PER_SECOND = 4
 _PATIENCE_SECONDS = 20.0
 _LOOK_SECONDS = 0.05
-
-
-@dataclass
-class Transaction:
-    """The database's side, as `carrying.Pending`. In place of row locks, it fails if its rows have changed."""
-
-    database: Any
-    rows: list[carrying.Row]
-    built_on: dict[Key, Version]
-    undone: int
-    tells: bool = True
-    """If not, its connection fails as it commits."""
-    revisions: list[Revision] = field(default_factory=list)
-    """Those of its last try."""
-    outcome: Literal["unknown", "acknowledged", "refused"] = "unknown"
-    decided_by: Version = NEWER_THAN_ANY
-    """If it was acknowledged, the journal had its outcome by this entry."""
-    _in_doubt: bool = False
-
-    async def add(self, first: Version) -> bool:
-        await asyncio.sleep(0.5)
-        return True
-
-    async def seal(self, first: Version, floors: Floors, *, added: bool) -> bool:
-        self.revisions = [Revision((k, name), v, not data, data) for v, (k, name, data) in enumerate(self.rows, first)]
-        self._in_doubt = True
-        sealed: bool | None = await self.database.commit_whole(self.revisions, self.built_on, self.undone, floors)
-        self._in_doubt = False
-        if sealed is None:
-            raise Refused("Another transaction has changed its rows.")
-        return sealed
-
-    async def commit(self) -> None:
-        if not self.tells:
-            raise OutcomeUnknown("The connection was lost.")
-
-    async def roll_back(self) -> bool:
-        return not self._in_doubt
 
 
 async def transact(

@@ -11,6 +11,7 @@ from siteswitch.stores.base import NotSent, ObjectId, StoreError
 from siteswitch_lab.simulation.events import Events
 from siteswitch_lab.simulation.links import Links, resolve
 from siteswitch_lab.simulation.loop import Process, VirtualLoop
+from siteswitch_lab.simulation.transaction import Transaction
 
 _TIMEOUT_SECONDS = {"rows": 5.0, "casebook": 5.0, "content": 10.0, "blobs": 10.0, "cache": 0.45}
 
@@ -74,6 +75,9 @@ class Remote:
             await asyncio.gather(*(self.put(*body) for body in bodies))
 
         return put_all if self._server.role == "content" else None
+
+    async def transaction(self, rows: list[Any], over: dict[Any, int]) -> Transaction:
+        return Transaction(self, rows, over, self._server.store.undone)
 
     def scan(self, *args: Any) -> Any:
         if self._server.role == "rows":

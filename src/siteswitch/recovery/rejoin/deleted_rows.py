@@ -1,13 +1,14 @@
 """The deletes of adopted rows that this site never saw stand from the rejoin on, as those of any other key do.
 
-A transaction may build on any before it. So the missed ones are replayed together, if none of their rows has changed
-since. Otherwise only the deletes of unchanged rows are applied, and all else becomes a conflict. Either way nothing is
-written but the missed rows themselves: a replay to which a cascade or a trigger would add anything is refused.
+If it has missed one, each missed transaction that still fits is replayed whole. Any other stays whole, as conflicts,
+and the versions that it deleted are withheld: a tombstone covers each. No later write is changed either way.
 """
 
+import contextlib
 import logging
-from collections.abc import Sequence
-from dataclasses import dataclass, field
+from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
+from itertools import chain
 
 from siteswitch.guard.errors import ConditionFailed, GuardError, InvalidRequest, Overtaken
 from siteswitch.guard.writes import Writer
@@ -15,66 +16,60 @@ from siteswitch.protocol.basis import tombstone_of
 from siteswitch.protocol.findings import end, replayed
 from siteswitch.protocol.holes import is_hole
 from siteswitch.protocol.journal import Loss, State
-from siteswitch.protocol.keys import Condition, Key, Revision, Write
-from siteswitch.protocol.requests import replaying
-from siteswitch.protocol.transactions import DELETED_SINCE, is_row
+from siteswitch.protocol.keys import Key, Revision
+from siteswitch.protocol.missed import Missed, wholes
+from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.trust import Verified
 from siteswitch.protocol.versions import Version
+from siteswitch.recovery.rejoin.voided import voided_transactions
+from siteswitch.recovery.repair import missed_rows
 from siteswitch.recovery.repair.means import repair_writer
-from siteswitch.recovery.repair.rows import keep_rows
 from siteswitch.runtime.batcher import batches
 from siteswitch.runtime.faults import Fault
+from siteswitch.runtime.retry import persist
 from siteswitch.site import Site
+from siteswitch.stores.base import NotSent
 from siteswitch.stores.losses import pages_of_losses
 
 log = logging.getLogger(__name__)
 _PAGE = 500
 _MOST_REPLAYED = 20_000
+_LOCKED_S = 10.0
+
+Wholes = Sequence[Sequence[Missed]]
+Attempt = Callable[[list[Missed]], Awaitable[bool]]
 
 
-@dataclass
-class _Missed:
-    """The writes of adopted rows that committed, and whose findings are open."""
-
-    unchanged: dict[Revision, Version] = field(default_factory=dict)
-    """In version order, those whose rows have no later write, each with its head. It has every such delete."""
-    is_whole: bool = True
-    """It has every other write too."""
-    adds_rows: bool = False
-    """One of them is of a row that this site does not have."""
-    newest: dict[Key, Version] = field(default_factory=dict)
-
-
-async def apply_deleted_rows(site: Site, state: State) -> None:
-    """Once the voided writes are listed."""
-    if not state.voids or len(site.stores.cells) > 1:  # Adopted tables need a single shard.
-        return
-    losses, missed = await _lost_rows(site, max(below for _, below in state.voids)), _Missed()
-    for some in batches(losses, _PAGE) if any(loss.intent.deleted for loss in losses) else ():
-        await _gather(site, some, missed)
-    rows = missed.unchanged
-    if not (deletes := [row for row in rows if row.deleted]) or await _lacks_rows(site):
-        return
-    bookmarks = await site.stores.rows[0].bookmarks() if missed.adds_rows else {}
-    missed.is_whole &= not any(DELETED_SINCE.format(below) in bookmarks for _, below in state.voids)
+async def apply_deleted_rows(site: Site, state: State) -> list[Key]:
+    """Once the voided writes are listed. Returns the deleted rows that this site's tables still hold."""
+    missed = await _missed(site, voids := await _voids(site, state))
+    if not any(one.is_undead or (one.last_delete and not one.is_conflict) for one in missed):
+        return []
+    if await _lacks_rows(site):
+        return [one.key for one in missed if one.is_undead]
+    # A DELETE leaves its bookmark only until the rejoin has ended.
+    since, may_add = min(below for _, below in state.voids or voids), bool(site.journal.state.voids)
+    transactions = await voided_transactions(site, state, voids, {one.version for one in missed})
+    fitting = [
+        whole
+        for whole in wholes(missed, transactions)
+        if all(one.can_be_replayed(may_add=may_add and not one.is_conflict) for one in whole)
+        and (any(one.is_undead for one in whole) or not any(one.is_conflict for one in whole))
+    ]
     with repair_writer(site) as writer:
+        with contextlib.suppress(NotSent):  # An open transaction keeps a table locked. Withholding locks only rows.
+            await _as_many_as_fit(partial(_replay, site, writer, since), fitting)
+        undead = [[one] for one in await _missed(site, voids) if one.is_undead]
+        return [one.key for [one] in await _as_many_as_fit(partial(_withhold, site, writer), undead)]
 
-        async def replay(some: Sequence[Revision]) -> bool:
-            return await _replay(site, writer, {row: rows[row] for row in some})
 
-        async def refused_among(some: Sequence[Revision]) -> Sequence[Revision]:
-            if len(some) <= _PAGE and await replay(some):
-                return []
-            half = len(some) // 2
-            return [*await refused_among(some[:half]), *await refused_among(some[half:])] if half else some
+async def serves_deleted_rows(site: Site, state: State) -> bool:
+    return any(one.is_undead for one in await _missed(site, await _voids(site, state)))
 
-        # The journal does not keep the order of a transaction's statements, on which a foreign key may insist.
-        other_order = [*(row for row in rows if not row.deleted), *reversed(deletes)]
-        if missed.is_whole and (await replay(list(rows)) or await replay(other_order)):
-            return
-        left: Sequence[Revision] = [row for row in deletes if row.version == missed.newest[row.key]]
-        while left and len(left) > len(left := await refused_among(left)):
-            pass  # A row that others refer to can go only once they have.
+
+async def _voids(site: Site, state: State) -> list[tuple[Version, Version]]:
+    """Adopted tables need a single shard."""
+    return sorted({*state.voids, *await site.stores.rows[0].voids()}) if len(site.stores.cells) == 1 else []
 
 
 async def _lacks_rows(site: Site) -> bool:
@@ -84,54 +79,77 @@ async def _lacks_rows(site: Site) -> bool:
     return not is_verified or bool(tables and (await tables.standing()).gaps)
 
 
-async def _lost_rows(site: Site, below: Version) -> list[Loss]:
-    found: dict[Version, Loss] = {}
-    for rows in (site.peer.rows[0], site.stores.rows[0]):
-        async for losses in pages_of_losses(rows, _PAGE, below=below, unreleased=True):
-            found |= {one.intent.version: one for one in losses if is_row(one.intent.key) and not is_hole(one.intent)}
-    return [found[version] for version in sorted(found)]
+async def _missed(site: Site, voids: Sequence[tuple[Version, Version]]) -> list[Missed]:
+    losses: dict[Key, dict[Version, Loss]] = {}
+    for rows in (site.peer.rows[0], site.stores.rows[0]) if voids else ():
+        async for page in pages_of_losses(rows, _PAGE, below=max(below for _, below in voids), unreleased=True):
+            for loss in page:
+                if is_row(loss.intent.key) and not is_hole(loss.intent):
+                    losses.setdefault(loss.intent.key, {})[loss.intent.version] = loss
+    missed: list[Missed] = []
+    for keys in batches(list(losses), _PAGE):
+        missed += await _gather(site, {key: losses[key] for key in keys}, with_values=len(missed) < _MOST_REPLAYED)
+    return missed
 
 
-async def _gather(site: Site, losses: Sequence[Loss], missed: _Missed) -> None:
-    keys = list({loss.intent.key: None for loss in losses})
-    found = {loss.intent.version: tombstone_of(loss.intent) for loss in losses if loss.intent.deleted and loss.certain}
+async def _gather(site: Site, losses: dict[Key, dict[Version, Loss]], *, with_values: bool) -> list[Missed]:
+    keys, missed = list(losses), []
+    for stores in (site.peer, site.stores):  # A delete is released once a later write stands for it.
+        for loss in await stores.rows[0].losses_above([(key, 0) for key in keys]):
+            if loss.intent.deleted and loss.certain and not is_hole(loss.intent):
+                losses[loss.intent.key].setdefault(loss.intent.version, loss)
+    certain = {v: loss.intent for of_key in losses.values() for v, loss in of_key.items() if loss.certain}
+    found = {version: tombstone_of(intent) for version, intent in certain.items() if intent.deleted}
     found |= {row.version: row for stores in (site.stores, site.peer) for row in await stores.stranded(keys)}
-    unended = {line.version for line in await site.stores.findings_of(keys, "open")}
-    here = await site.stores.heads(keys)
-    heads = {key: head.version for key, head in here.items()}
-    for loss in losses:
-        key, version = loss.intent.key, loss.intent.version
-        if version in unended and ((row := found.get(version)) or loss.certain):
-            missed.newest[key], head = version, heads.get(key, 0)
-            if row and head < version and (row.deleted or len(missed.unchanged) < _MOST_REPLAYED):
-                missed.unchanged[row] = head
-                missed.adds_rows |= not row.deleted and (key not in here or here[key].deleted)
-            else:
-                missed.is_whole = False
+    lines = {f.version: f for f in await site.stores.findings_of(keys) if f.state in ("open", "conflict")}
+    heads = await site.stores.heads(keys)
+    for key, of_key in losses.items():
+        committed = [version for version in of_key if version in found or version in certain]
+        if last := max((version for version in committed if version in lines), default=0):
+            deleted = max((v for v in committed if v <= last and of_key[v].intent.deleted), default=0)
+            revision = found.get(last) if with_values or deleted == last else None
+            missed.append(Missed(key, last, revision, heads.get(key), deleted, lines[last].state == "conflict"))
+    return missed
 
 
-async def _replay(site: Site, writer: Writer, rows: dict[Revision, Version]) -> bool:
-    """All of them or none."""
-    try:
-        await _write(site, writer, rows)
-    except (ConditionFailed, InvalidRequest, Overtaken) as refusal:
-        if len(rows) == 1:
-            log.warning("the delete of %s %r cannot be applied: %s", *next(iter(rows)).key, refusal)
+async def _as_many_as_fit(attempt: Attempt, left: Wholes) -> Wholes:
+    """Returns the others."""
+
+    async def refused_among(some: Wholes) -> Wholes:
+        if await attempt(list(chain.from_iterable(some))):
+            return []
+        half = len(some) // 2
+        return [*await refused_among(some[:half]), *await refused_among(some[half:])] if half else some
+
+    while left and len(left) > len(left := await refused_among(left)):
+        pass  # One may have made room for another.
+    return left
+
+
+async def _replay(site: Site, writer: Writer, since: Version, missed: list[Missed]) -> bool:
+    rows = {one.revision: one.over for one in missed if one.revision and one.over < one.version}
+    if rows and not await persist(partial(_write, site, writer, rows, since), _LOCKED_S):
         return False
-    except GuardError as error:
-        raise Fault(f"the deletes that {site.name} had missed could not be applied: {error}") from error
-    for some in batches(list(rows), _PAGE):
-        applied = {row.version for row in some}
-        lines = await site.stores.findings_of(list({row.key: None for row in some}), "open")
+    for some in batches(missed, _PAGE):
+        applied = {one.version for one in some}
+        lines = await site.stores.findings_of([one.key for one in some])
         await site.stores.casebook.record([end(f, replayed(f.version)) for f in lines if f.version in applied])
     return True
 
 
-async def _write(site: Site, writer: Writer, rows: dict[Revision, Version]) -> None:
-    if site.stores.tables():
-        await keep_rows(site, writer, rows, exactly=True)
-        return
-    if len(rows) > 1:
-        raise ConditionFailed("A store that has no tables takes one row at a time.")
-    [(row, over)] = rows.items()
-    await writer.write(Write(row, Condition(below=over + 1), replaying(row.version), row.version, basis=row.version))
+async def _withhold(site: Site, writer: Writer, missed: list[Missed]) -> bool:
+    rows = {Revision(one.key, one.last_delete, deleted=True): one.over for one in missed}
+    if through := await _write(site, writer, rows, None):
+        await missed_rows.note_withheld(site, through, len(rows))
+    return bool(through)
+
+
+async def _write(site: Site, writer: Writer, rows: dict[Revision, Version], since: Version | None) -> Version:
+    """0 if they do not fit."""
+    try:
+        return await missed_rows.write(site, writer, rows, since)
+    except (ConditionFailed, InvalidRequest, Overtaken) as refusal:
+        log.info("%d missed rows, such as %s %r, do not fit together: %s", len(rows), *next(iter(rows)).key, refusal)
+        return 0
+    except GuardError as error:
+        raise Fault(f"the deletes that {site.name} had missed could not be applied: {error}") from error

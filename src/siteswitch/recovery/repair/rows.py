@@ -7,7 +7,6 @@ is kept as a conflict.
 from collections.abc import Mapping, Sequence
 from functools import partial
 
-import msgspec
 from msgspec.structs import replace
 
 from siteswitch.guard import transactions
@@ -32,10 +31,6 @@ from siteswitch.site import Site
 from siteswitch.stores.base import NotSent
 
 _WRITE_S, _ROW_S = 60.0, 0.01
-_CHANGES_MORE = """SELECT EXISTS (
-    SELECT FROM changed() c
-    LEFT JOIN unnest($1::text[], $2::text[], $3::text[]) w (kind, name, image) USING (kind, name)
-    WHERE w.kind IS NULL OR NOT coalesce(c.image @> w.image::jsonb, c.image IS NULL AND w.image IS NULL))"""
 
 
 async def repair_rows(means: Means, findings: list[Finding]) -> Repaired:
@@ -113,9 +108,9 @@ async def _unplaced(means: Means, findings: Sequence[Finding], _at_peer: bool) -
     )
 
 
-async def keep_rows(site: Site, writer: Writer, rows: Mapping[Revision, Version], *, exactly: bool = False) -> None:
+async def keep_rows(site: Site, writer: Writer, rows: Mapping[Revision, Version]) -> None:
     """Writes each stranded row over that version, in one transaction. It does so as an application would, so the
-    constraints and triggers apply. With `exactly`, it fails unless it changes just these rows, as given."""
+    constraints and triggers apply."""
     tables, journal = site.stores.tables(), Transactions(site, writer)
     assert tables
     try:
@@ -123,22 +118,6 @@ async def keep_rows(site: Site, writer: Writer, rows: Mapping[Revision, Version]
             await transactions.begin(connection)
             kept = [(*row.key, b"" if row.deleted else row.data, over) for row, over in rows.items()]
             await connection.execute("SELECT siteswitch_tables.rewrite_all($1, $2, $3, $4)", *zip(*kept, strict=True))
-            if exactly:
-                final = {row.key: (*row.key, _image(row)) for row in sorted(rows, key=lambda row: row.version)}
-                await connection.execute(
-                    "SET CONSTRAINTS ALL IMMEDIATE; SET LOCAL search_path = siteswitch_tables, siteswitch"
-                )
-                if await connection.fetchval(_CHANGES_MORE, *zip(*final.values(), strict=True)):
-                    await transactions.roll_back(connection)
-                    raise ConditionFailed("A cascade or a trigger would change more than that.")
             await transactions.commit(connection, lambda step: step(journal))
     except NotSent as error:
         raise ConditionFailed(str(error)) from error
-
-
-def _image(row: Revision) -> str | None:
-    return None if row.deleted else bytes(msgspec.json.decode(row.data, type=_Data).row).decode()
-
-
-class _Data(msgspec.Struct):
-    row: msgspec.Raw

@@ -43,6 +43,7 @@ _SCRIPTS = (
     "carrying",
     "rewrites",
     "adopt",
+    "replaying",
     "releasing",
     "altering",
     "grants",
