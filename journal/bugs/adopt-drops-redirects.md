@@ -6,8 +6,8 @@
 
 **Cause.** It is not among the headers that are stored.
 
-**Fix.** None yet.
+**Fix.** It is stored like `Cache-Control`: `adopt` keeps it, `--remove` gives it back, and a put may set it. A copy drops it, as in S3.
 
 **Cost.** None.
 
-**Test.** `test_an_adopted_file_keeps_its_redirect`, in tests/adoption/test_gateway_files.py, is expected to fail.
+**Test.** `test_an_adopted_file_keeps_its_redirect`, in tests/adoption/test_gateway_files.py. It was an expected failure before the fix.

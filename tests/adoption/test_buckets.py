@@ -16,6 +16,8 @@ import pytest
 from msgspec.structs import replace
 
 from siteswitch import guard
+from siteswitch.payload import Payload
+from siteswitch.stores.adopted_bucket import ExactBucket
 from siteswitch.stores.s3 import S3Bodies
 from siteswitch_lab.http import put_to_s3
 from siteswitch_lab.lab import Lab
@@ -157,6 +159,7 @@ class OtherStore(BaseHTTPRequestHandler):
         if self.path != self.server.archived:
             with closing(HTTPConnection(self.server.store)) as store:
                 sent = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                self.server.dispositions.append(self.headers.get("Content-Disposition", "").encode("latin-1").decode())
                 store.request(self.command, self.path, sent, dict(self.headers))
                 answer = store.getresponse()
                 status, headers, body = answer.status, answer.headers, answer.read()
@@ -173,13 +176,25 @@ class OtherStore(BaseHTTPRequestHandler):
     do_GET = do_HEAD = do_PUT = do_DELETE = forward
 
 
+async def test_a_store_is_offered_a_header_that_is_not_ascii_as_it_is(config, bucket):
+    with ThreadingHTTPServer(("127.0.0.1", 0), OtherStore) as other:
+        other.store, other.archived, other.dispositions = config.endpoints[0].removeprefix("http://"), None, []
+        Thread(target=other.serve_forever, daemon=True).start()
+        exact = ExactBucket(replace(config, endpoints=[f"http://127.0.0.1:{other.server_port}"]), "uploads")
+        await exact.write("offered", Payload(b"text"), {"Content-Disposition": DISPOSITION})
+        await exact.delete("offered")
+        await exact.close()
+        other.shutdown()
+    assert DISPOSITION in other.dispositions
+
+
 async def test_an_archived_object_is_named_and_neither_it_nor_an_odd_header_holds_up_the_rest(app, config, bucket):
     for name in ("frozen.txt", "résumé +.pdf"):
         await obstore.put_async(bucket, name, name.encode(), attributes={"Content-Type": "text/plain"})
     direct = app.path.read_text()
     with ThreadingHTTPServer(("127.0.0.1", 0), OtherStore) as other:
         other.store = config.endpoints[0].removeprefix("http://")
-        other.archived = "/uploads/frozen.txt"
+        other.archived, other.dispositions = "/uploads/frozen.txt", []
         Thread(target=other.serve_forever, daemon=True).start()
         app.path.write_text(direct.replace(other.store, f"127.0.0.1:{other.server_port}"))
         result = app.adopt()

@@ -410,9 +410,29 @@ def test_a_put_that_waited_for_the_store_gets_no_older_date(app, media):
     assert all(media.head_object(name)["LastModified"] >= seen for name, seen in (put.result() for put in puts))
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/adopt-drops-redirects.md")
 def test_an_adopted_file_keeps_its_redirect(media):
     assert media.head_object("old/large").get("WebsiteRedirectLocation") == "/elsewhere"
+
+
+def test_a_redirect_is_stored_and_not_copied(media):
+    media.put_object("moved", Body=b"", WebsiteRedirectLocation="/new")
+    media.copy_object("moved too", CopySource="media/moved")
+    assert [media.head_object(name).get("WebsiteRedirectLocation") for name in ("moved", "moved too")] == ["/new", None]
+
+
+def test_a_file_gives_the_checksum_of_its_upload_when_asked(media):
+    def sha256(body):
+        return base64.b64encode(hashlib.sha256(body).digest()).decode()
+
+    def checksum(name, **options):
+        return media.head_object(name, ChecksumMode="ENABLED", **options).get("ChecksumSHA256")
+
+    media.put_object("summed", Body=b"whole", ChecksumAlgorithm="SHA256")
+    media.copy_object("summed too", CopySource="media/summed")
+    assert checksum("summed") == checksum("summed too") == sha256(b"whole")
+    assert checksum("summed", Range="bytes=0-1") is None
+    media.complete_multipart_upload("summed", **begin_upload(media, "summed", [b"a", b"b"], ChecksumAlgorithm="SHA256"))
+    assert checksum("summed") == sha256(hashlib.sha256(b"a").digest() + hashlib.sha256(b"b").digest()) + "-2"
 
 
 def test_a_put_of_a_range_changes_nothing(app, media):

@@ -22,6 +22,8 @@ class Description(Struct, frozen=True, array_like=True):
     """As in an `Original`: `Content-Type` and the like, and the user's metadata under names in lower case."""
     blocks: bytes = b""
     """The SHA-256 of each block, if there are several. With them, a range is checked without the rest of the body."""
+    checksums: dict[str, str] = msgspec.field(default_factory=dict)
+    """Those that its upload asked for, by the names of their headers."""
 
     def data(self) -> bytes:
         return _MARK + msgspec.msgpack.encode(self)

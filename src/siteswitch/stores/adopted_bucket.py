@@ -27,6 +27,7 @@ from siteswitch.stores.s3_throttling import patiently
 
 _PAGE = 1000
 _IRREGULAR = re.compile(r"(^|/)\.{0,2}(/|\Z)|[\x00-\x1f\x7f]")
+REDIRECT = "X-Amz-Website-Redirect-Location"
 STORED_HEADERS = (
     "Cache-Control",
     "Content-Disposition",
@@ -34,6 +35,7 @@ STORED_HEADERS = (
     "Content-Language",
     "Content-Type",
     "Expires",
+    REDIRECT,
 )
 _ASCII = bytes(range(128))
 METADATA = "x-amz-meta-"
@@ -137,12 +139,14 @@ class ExactBucket:
         return Original(self.source, sent.get("etag", ""), headers, modified)
 
     async def write(self, name: str, payload: Payload, headers: Mapping[str, str]) -> str:
-        """Returns the new ETag."""
-        # A store may refuse a signed header that is not ASCII.
-        sent = {
-            name if name in STORED_HEADERS else METADATA + name: quote(value, _ASCII) for name, value in headers.items()
-        }
-        return await self._change("PUT", name, payload, sent)
+        """Returns the new ETag. A header that is not ASCII is percent-encoded only for a store that refuses it."""
+        sent = {name if name in STORED_HEADERS else METADATA + name: value for name, value in headers.items()}
+        try:
+            return await self._change("PUT", name, payload, sent)
+        except Rejected as error:
+            if error.status not in (400, 403) or all(value.isascii() for value in sent.values()):
+                raise
+        return await self._change("PUT", name, payload, {name: quote(value, _ASCII) for name, value in sent.items()})
 
     async def delete(self, name: str) -> None:
         await self._change("DELETE", name, Payload(), {})

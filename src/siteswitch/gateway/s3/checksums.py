@@ -52,6 +52,17 @@ def expect(name: str, given: str | None, *right: str) -> None:
         raise Error(400, "BadDigest", f"The bytes do not match their {name}.")
 
 
+def asked_for(headers: Mapping[str, str]) -> set[str]:
+    """What a copy, or an upload in parts, is to compute."""
+    return {PREFIX + headers.get(ALGORITHM, "").lower()} & CHECKSUMS.keys()
+
+
+def with_type(stored: Mapping[str, str]) -> dict[str, str]:
+    """A checksum of parts ends with a dash and their number."""
+    is_of_parts = any("-" in text for text in stored.values())
+    return {**stored, TYPE: OF_THE_PARTS if is_of_parts else OF_THE_BYTES} if stored else {}
+
+
 def listed_in(part: Element) -> dict[str, str]:
     """By the names of their headers."""
     fields = {field.tag.rpartition("}")[2]: field.text for field in part if field.text}
@@ -72,9 +83,11 @@ async def joined(
     listed: Sequence[Mapping[str, str]],
     headers: Mapping[str, str],
     type_: str | None,
+    to_store: dict[str, str],
 ) -> AsyncIterator[bytes]:
-    """It ends without an error only if each part, and the whole, matches every checksum that was given for it."""
-    names = CHECKSUMS.keys() & headers
+    """It ends without an error only if each part, and the whole, matches every checksum that was given for it.
+    It then fills in `to_store`, and adds those of the whole that were given."""
+    names = (CHECKSUMS.keys() & headers) | to_store.keys()
     of_bytes, of_parts = ({name: CHECKSUMS[name]() for name in names} for _ in range(2))
     for part, given in zip(parts, listed, strict=True):
         own = {name: CHECKSUMS[name]() for name in names | given.keys()}
@@ -87,4 +100,8 @@ async def joined(
     for name in names:
         plain, composite = text_of(of_bytes[name]), text_of(of_parts[name])
         right = {plain: OF_THE_BYTES, composite: OF_THE_PARTS, f"{composite}-{len(listed)}": OF_THE_PARTS}
-        expect(name, headers[name], *(text for text, its_type in right.items() if type_ in (None, its_type)))
+        if given_for_all := headers.get(name):
+            expect(name, given_for_all, *(text for text, its_type in right.items() if type_ in (None, its_type)))
+        usual = OF_THE_BYTES if name == f"{PREFIX}crc64nvme" else OF_THE_PARTS
+        its_type = right.get(given_for_all or "", type_ or usual)
+        to_store[name] = plain if its_type == OF_THE_BYTES else f"{composite}-{len(listed)}"

@@ -5,13 +5,21 @@ from collections.abc import Mapping
 from email.utils import formatdate, mktime_tz, parsedate_tz
 
 from siteswitch.gateway.s3.calls import Call
-from siteswitch.gateway.s3.checksums import ALGORITHM, ALGORITHMS, CHECKSUMS, OF_THE_BYTES, OF_THE_PARTS, TYPE
+from siteswitch.gateway.s3.checksums import (
+    ALGORITHM,
+    ALGORITHMS,
+    CHECKSUMS,
+    OF_THE_BYTES,
+    OF_THE_PARTS,
+    TYPE,
+    with_type,
+)
 from siteswitch.gateway.s3.documents import Error, number, unsupported
 from siteswitch.gateway.s3.uploads import PART_NUMBERS
 from siteswitch.guard.files import File
-from siteswitch.stores.adopted_bucket import METADATA, STORED_HEADERS
+from siteswitch.stores.adopted_bucket import METADATA, REDIRECT, STORED_HEADERS
 
-OVERRIDES = {f"response-{name.lower()}": name for name in STORED_HEADERS}
+OVERRIDES = {f"response-{name.lower()}": name for name in STORED_HEADERS if name != REDIRECT}
 OF_THE_SOURCE = "x-amz-copy-source-"
 _STORED_BYTES = 8 << 10
 _RANGE = re.compile(r"bytes=([0-9]{0,18})-([0-9]{0,19})")
@@ -19,7 +27,7 @@ _CONDITIONS = ("if-match", "if-none-match", "if-modified-since", "if-unmodified-
 _SIGNING = "algorithm credential date expires signedheaders signature security-token content-sha256"
 _OTHERS = "decoded-content-length sdk-checksum-algorithm checksum-mode copy-source"
 _KNOWN = {f"x-amz-{name}" for name in f"{_SIGNING} {_OTHERS} mp-object-size user-agent api-version te".split()}
-_KNOWN |= {*CHECKSUMS, *(OF_THE_SOURCE + name for name in ("range", *_CONDITIONS))}
+_KNOWN |= {*CHECKSUMS, REDIRECT.lower(), *(OF_THE_SOURCE + name for name in ("range", *_CONDITIONS))}
 _KNOWN_VALUES = {
     "x-amz-acl": ("private", "bucket-owner-full-control"),
     "x-amz-storage-class": ("STANDARD",),
@@ -52,11 +60,22 @@ def to_store(call: Call) -> dict[str, str]:
     return stored
 
 
+def of_a_copy(call: Call, source: File) -> dict[str, str]:
+    """As in S3, a copy has a redirect only if its call gives one."""
+    given, kept = to_store(call), dict(source.description.headers)
+    if call.headers.get("x-amz-metadata-directive") == "REPLACE":
+        return given
+    kept.pop(REDIRECT, None)
+    return kept | {name: value for name, value in given.items() if name == REDIRECT}
+
+
 def to_send(call: Call, file: File) -> dict[str, str]:
     stored = file.description.headers
     headers = {"Content-Type": "binary/octet-stream", "Accept-Ranges": "bytes", **_validators(file)}
     headers |= {name if name in STORED_HEADERS else METADATA + name: value for name, value in stored.items()}
     headers |= {"x-amz-mp-parts-count": "1"} if "partNumber" in call.query else {}
+    if call.headers.get("x-amz-checksum-mode", "").upper() == "ENABLED" and not span_asked(call, file):
+        headers |= with_type(file.description.checksums)
     return headers | {name: call.query[asked] for asked, name in OVERRIDES.items() if asked in call.query}
 
 

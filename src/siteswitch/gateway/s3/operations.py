@@ -92,7 +92,7 @@ class Operations:
         stored, condition = headers.to_store(call), await self._condition(call)
         if body.size() > bodies.SMALL_BYTES:
             await self._guard.expect_write()
-        payload, description = await _gather(body.pieces(), lambda: f'"{body.md5.hexdigest()}"', stored)
+        payload, description = await _gather(body.pieces(), lambda: f'"{body.md5.hexdigest()}"', stored, body.checksums)
         once = tries.idempotency_key(call, payload.digest.hex())
         store = partial(self._store, call.key, payload, description, once, tries.is_first(call))
         await self._while_it_matches(call, condition, store)
@@ -117,12 +117,8 @@ class Operations:
 
     async def _copy_newest(self, call: Call, once: str | None) -> tuple[Version, Description]:
         for _ in range(_TRIES):
-            stored, condition = headers.to_store(call), await self._condition(call)
-            source, md5 = await self._source(call, ""), hashlib.md5(usedforsecurity=False)
-            if call.headers.get("x-amz-metadata-directive") != "REPLACE":
-                stored = source.file.description.headers
-            pieces = watched(source.content, md5.update)
-            payload, description = await _gather(pieces, lambda: f'"{md5.hexdigest()}"', stored)  # noqa: B023
+            condition, source = await self._condition(call), await self._source(call, "")
+            payload, description = await _copy_of(call, source)
             # A copy onto itself replaces only the version that it read, or it would undo a later put or delete.
             read = Head(call.key, source.file.version, False, 0, None, ())
             store = partial(self._store, call.key, payload, description, once, tries.is_first(call))
@@ -225,7 +221,8 @@ class Operations:
 
     async def begin_upload(self, call: Call, body: Intake) -> web.StreamResponse:
         await self._guard.expect_write()
-        name = self._uploads.begin(Upload(call.key, headers.to_store(call), call.headers.get(checksums.TYPE)))
+        asked = call.headers.get(checksums.TYPE), checksums.asked_for(call.headers)
+        name = self._uploads.begin(Upload(call.key, headers.to_store(call), *asked))
         return respond("InitiateMultipartUploadResult", {"Bucket": call.key[0], "Key": call.key[1], "UploadId": name})
 
     async def put_part(self, call: Call, body: Intake) -> web.StreamResponse:
@@ -269,8 +266,9 @@ class Operations:
             if call.sent.get("x-amz-mp-object-size", size) != size:
                 raise Error(400, "InvalidRequest", f"The parts have {size} bytes in all.")
             type_ = checksums.type_of(upload.checksum_type, call.headers.get(checksums.TYPE))
-            pieces = checksums.joined(map(upload.pieces, chosen), listed, call.headers, type_)
-            payload, description = await _gather(pieces, lambda: etag, upload.headers)
+            sums = dict.fromkeys(upload.checksums, "")
+            pieces = checksums.joined(map(upload.pieces, chosen), listed, call.headers, type_, sums)
+            payload, description = await _gather(pieces, lambda: etag, upload.headers, sums)
             try:
                 store = partial(self._store, call.key, payload, description, once, not upload.in_doubt)
                 await self._while_it_matches(call, condition, store)
@@ -313,10 +311,18 @@ class Operations:
 
 
 async def _gather(
-    pieces: AsyncIterator[bytes], etag: Callable[[], str], stored: dict[str, str]
+    pieces: AsyncIterator[bytes], etag: Callable[[], str], stored: dict[str, str], sums: dict[str, str]
 ) -> tuple[Payload, Description]:
+    """The ETag and the checksums are known once the pieces have ended."""
     payload = await bodies.gather(watched(pieces, (blocks := BlockDigests()).update))
-    return payload, Description(payload.digest, etag(), int(time.time()), stored, blocks.digest())
+    return payload, Description(payload.digest, etag(), int(time.time()), stored, blocks.digest(), sums)
+
+
+async def _copy_of(call: Call, source: Opened) -> tuple[Payload, Description]:
+    md5, stored = hashlib.md5(usedforsecurity=False), headers.of_a_copy(call, source.file)
+    sums = dict.fromkeys(checksums.asked_for(call.headers) or source.file.description.checksums, "")
+    pieces = checksums.joined([watched(source.content, md5.update)], [{}], {}, checksums.OF_THE_BYTES, sums)
+    return await _gather(pieces, lambda: f'"{md5.hexdigest()}"', stored, sums)
 
 
 async def _outcome(work: Awaitable[Fields]) -> Fields | Error:

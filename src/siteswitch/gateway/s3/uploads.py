@@ -37,8 +37,9 @@ class Part:
 
 
 class Upload:
-    def __init__(self, key: Key, headers: dict[str, str], checksum_type: str | None) -> None:
+    def __init__(self, key: Key, headers: dict[str, str], checksum_type: str | None, checksums: set[str]) -> None:
         self.key, self.headers, self.checksum_type, self.used_at = key, headers, checksum_type, clock.now()
+        self.checksums = checksums
         self.in_doubt = ""
         """The ETag of a completion that may take effect. The upload can then end in no other way."""
         self.ending = asyncio.Lock()
