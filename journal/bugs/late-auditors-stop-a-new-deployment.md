@@ -6,7 +6,7 @@
 
 **Cause.** Only an auditor gave the first writer's rows their first watermark, and only while the journal had no intent. After any intent, even a trial write's, a database with no watermark counts as emptied.
 
-**Fix.** The scribe gives that watermark itself, if need be, before it grants the first intent. See [the design](../first-starts.md).
+**Fix.** The scribe gives that watermark itself, if need be, before it grants the first intent. A deployment that 0.6.0 left waiting gets it once the journal shows that it has every intent, and that each was refused. See [the design](../first-starts.md).
 
 **Cost.** Until the auditors first report, the first intent waits for one look at each shard.
 

@@ -25,6 +25,7 @@ from siteswitch.payload import Payload
 from siteswitch.protocol.cases import Finding, SiteStatus, Status, StoreLag
 from siteswitch.protocol.operations import Failover, Operation, Step
 from siteswitch.protocol.versions import pack
+from siteswitch.stores.base import StoreError
 
 CONFIG = """
 format = 1
@@ -51,6 +52,7 @@ class ScriptedDesk:
         self.site = site
         self.operations = operations
         self.outcome = "done"
+        self.silent = []
         self.informed = True
         self.only_copies = []
         self.lines = []
@@ -91,14 +93,29 @@ class ScriptedDesk:
     async def history(self, limit):
         return list(self.operations.values())[-limit:]
 
-    async def report(self, operation):
+    def silence(self, shard):
+        self.silent = [shard]
+
+    async def silent_shards(self):
+        return self.silent
+
+    def _read(self, without):
+        if set(self.silent).difference(without):
+            raise StoreError("a shard does not answer")
+
+    async def missing_links(self, keys):
+        return {}
+
+    async def report(self, operation, without=()):
         found = self.operations.get(operation or "f1")
         return found and (found, Counter((line.finding, line.state) for line in self.lines))
 
-    async def unsettled(self):
+    async def unsettled(self, without=()):
+        self._read(without)
         return {line.operation for line in self.lines if line.state in ("open", "conflict")}
 
-    async def findings(self, operation, states=(), *, after=None, limit=10_000, each=False):
+    async def findings(self, operation, states=(), *, after=None, limit=10_000, each=False, without=()):
+        self._read(without)
         found = []
         start = bisect.bisect(self.lines, after[0], key=lambda line: line.key) if after else 0
         for line in map(self.lines.__getitem__, range(start, len(self.lines))):

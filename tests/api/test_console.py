@@ -102,6 +102,7 @@ def test_a_large_report_is_paged_searched_and_exported(page, pair, titles):
     assert page.locator("main img").count() == 0
     page.get_by_role("button", name="Next").click()
     expect(page.get_by_role("cell", name="Page-000150")).to_be_visible()
+    expect(page.get_by_label("Search keys")).to_be_in_viewport()
     page.get_by_label("Search keys").fill("Page-59999")
     expect(page.locator("tbody tr")).to_have_count(10, timeout=30_000)
     with page.expect_download() as download:
@@ -122,6 +123,30 @@ def test_a_conflict_is_compared_and_settled(page, pair, titles):
     page.get_by_role("button", name="Keep stranded").click()
     expect(page.get_by_role("status")).to_contain_text("done")
     assert [(order.key, order.keep) for order in pair.east.orders()] == [(("page", titles[0]), "stranded")]
+
+
+def test_comparing_again_keeps_the_typed_reason(page, pair):
+    pair.east.lose(["Edited"], state="conflict")
+    pair.east.sides = {"Edited": (b"old", b"new")}
+    open_screen(page, pair, "Conflicts")
+    page.get_by_role("button", name="Edited").click()
+    page.get_by_label("Why").fill("the author asked")
+    expect(page.locator("del")).to_have_text(["new"])
+    pair.east.sides, pair.east.outcome = {"Edited": (b"old", b"newer")}, "refused"
+    page.get_by_role("button", name="Keep stranded").click()
+    page.get_by_role("button", name="Compare again").click()
+    expect(page.locator("del")).to_have_text(["newer"])
+    expect(page.get_by_label("Why")).to_have_value("the author asked")
+
+
+def test_the_other_shards_lines_are_shown_beside_a_silent_one(page, pair):
+    pair.east.lose(["Edited"], state="conflict")
+    pair.east.silence(1)
+    sign_in(page, pair)
+    for screen in ("Report", "Conflicts"):
+        page.get_by_role("link", name=screen, exact=True).click()
+        expect(page.get_by_role("cell" if screen == "Report" else "button", name="Edited")).to_be_visible()
+        expect(page.get_by_role("main")).to_contain_text("These shards do not answer: 1.")
 
 
 def test_every_screen_fits_a_phone(page, pair):
@@ -236,7 +261,7 @@ def test_a_clean_audit_points_to_open_losses_and_a_conflict_is_not_settled(page,
         pair.east.lose([name], state=state)
     scripted = pair.east.report
 
-    async def report(operation):
+    async def report(operation, without):
         return await scripted(operation) if operation == "f1" else (Operation("a1", Audit(), "", 0, outcome="done"), {})
 
     pair.east.report = report
@@ -260,7 +285,12 @@ def test_conflicts_and_history_follow_what_others_do(page, pair):
 def test_a_search_ignores_case_and_leaves_the_export_whole(page, pair):
     pair.east.lose(["Lost-1", "Caf\u00e9", "CAFE\u0301 2", "%_", "Other"])
     open_screen(page, pair, "Report")
-    for sought, found in (("lost-1", ["Lost-1"]), ("%_", ["%_"]), ("caf\u00e9", ["CAFE\u0301 2", "Caf\u00e9"])):
+    for sought, found in (
+        ("lost-1", ["Lost-1"]),
+        ("%_", ["%_"]),
+        ("Other ", ["Other"]),
+        ("caf\u00e9", ["CAFE\u0301 2", "Caf\u00e9"]),
+    ):
         page.get_by_label("Search keys").fill(sought)
         expect(page.locator("tbody .key")).to_have_text(found)
     for button, name, lines in (("Export CSV", "f1.csv", 5), ("Export only the matches", "f1-matches-only.csv", 2)):

@@ -192,14 +192,39 @@ def test_a_plain_report_names_open_findings_though_no_failover_has_run(pair):
     assert b"Not settled: f1" in pair.run("report")[1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the list of unsettled reports needs every shard")
 def test_one_silent_shard_does_not_take_the_whole_report_away(pair):
-    async def silent():
-        raise StoreError("shard 1 does not answer")
+    pair.east.lose(["Lost"])
+    pair.east.silence(1)
+    status, _, report = pair.call("/api/report")
+    assert (status, report["total"], report["complete"], "shard 1" in report["reason"]) == (200, 1, False, True)
+    for path in ("/api/conflicts?limit=9", "/api/report/findings?operation=f1"):
+        assert pair.call(path)[0] == 503
+        assert pair.call(f"{path}&partial=true")[2]["silent_shards"] == [1]
+
+
+@pytest.mark.parametrize("words", [(), ("--json",), ("--format", "csv")])
+def test_an_incomplete_report_needs_attention(pair, words):
+    pair.east.lose(["Lost"])
+    for complete, code in ((True, 0), (False, 5)):
+        pair.east.operations["f1"].complete = complete
+        assert pair.run("report", *words)[0] == code
+
+
+def test_explain_says_when_it_may_lack_findings(pair):
+    assert b"writer's records" not in pair.run("explain", "page", "Lost")[1]
+    pair.east.informed = False
+    assert b"writer's records" in pair.run("explain", "page", "Lost")[1]
+
+
+def test_a_line_names_the_file_that_its_page_waits_for(pair):
+    async def missing_links(keys):
+        return {key: [("media", "gone.png")] for key in keys}
 
     pair.east.lose(["Lost"])
-    pair.east.unsettled = silent
-    assert pair.call("/api/report")[0] == 200
+    pair.east.lines = [msgspec.structs.replace(pair.east.lines[0], finding="dangling", note="")]
+    pair.east.missing_links = missing_links
+    assert pair.call("/api/report/findings?operation=f1")[2]["findings"][0]["note"] == "it waits for media gone.png"
+    assert b"media gone.png" in pair.run("explain", "page", "Lost")[1]
 
 
 def test_the_log_of_a_malformed_request_holds_no_token(pair, caplog):

@@ -18,7 +18,9 @@ def titles_in(shard):
 
 def report(lab):
     command = [sys.executable, "-m", "siteswitch", "-c", lab.config_path, "report", "--format", "jsonl"]
-    lines = subprocess.run(command, capture_output=True, check=True).stdout.splitlines()
+    printed = subprocess.run(command, capture_output=True, check=False)
+    assert printed.returncode == (5 if b"INCOMPLETE" in printed.stderr else 0), printed.stderr
+    lines = printed.stdout.splitlines()
     return {line["key"]: line["finding"] for line in map(json.loads, lines)}
 
 

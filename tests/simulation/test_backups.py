@@ -73,6 +73,33 @@ def test_restored_sites_open_only_on_the_operators_word_and_then_serve_the_backu
     assert run_script(partial(undo_a_delete, to), Layout(shards=2)).offences == []
 
 
+async def restart_the_controller_that_accepts_a_backup(world, clients, faults, operator):
+    async def restart():
+        await struck.wait()
+        await asyncio.sleep(1)
+        world.kill("east-controller-0")
+        for name in (*world.named("east", "scribe"), "east-controller-0"):
+            world.start(name)
+
+    def strike():
+        for scribe in world.named("east", "scribe"):
+            world.kill(scribe)
+        struck.set()
+
+    faults.loses_data, struck = True, asyncio.Event()
+    put = await clients.write(clients.new_put(KEYS[0]), "east")
+    await asyncio.sleep(3)
+    world.events.tripwires["Seize"] = strike
+    backups = [back_up(site) for site in world.storage.sites.values()]
+    await asyncio.gather(restart(), go_on_from(backups, world, clients, faults, operator))
+    assert (await operator.order(Rejoin("west"))).outcome == "done"
+    assert (await clients.read(KEYS[0], "west")).found.version == put.version
+
+
+def test_a_controller_s_successor_goes_on_from_the_backup():
+    assert run_script(restart_the_controller_that_accepts_a_backup, Layout()).offences == []
+
+
 async def go_on_from(backups, world, clients, faults, operator):
     """The runbook's steps, up to the rejoin. The promises do not cover what came before."""
     with faults.stopped("east", "west", "witness"):

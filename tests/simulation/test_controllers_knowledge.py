@@ -8,7 +8,9 @@ from steps import FILE, PAGE, write
 
 from siteswitch.api import views
 from siteswitch.api.summary import summary
+from siteswitch.protocol.keys import key_hash
 from siteswitch.protocol.operations import Audit, Failover, Reconcile
+from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
 
@@ -103,3 +105,31 @@ async def give_up_on_a_site_that_has_come_back(world, clients, faults, operator)
 )
 def test_controllers(script):
     assert run_script(script, Layout()).offences == []
+
+
+async def silence_a_shard(world, clients, faults, operator):
+    async def fail(*_, **__):
+        raise StoreError("no answer")
+
+    desk, ask = world.services["west-controller-0"], lambda call: world.ask("west-controller-0", call, 20)
+    with faults.lagging("blobs", 30), contextlib.ExitStack() as disaster:
+        files = [FILE, *(("media", f"{number}.png") for number in range(5))]
+        for key in files:
+            await write(clients, key)
+        await write(clients, PAGE, links=(FILE,))
+        await asyncio.sleep(1)
+        disaster.enter_context(faults.stopped("east"))
+        failover = await operator.order(Failover("west"))
+        assert await ask(desk.missing_links([PAGE])) == {PAGE: [FILE]}
+        with pytest.MonkeyPatch.context() as silence:
+            for name in ("conflicts", "counts", "findings", "unsettled"):
+                silence.setattr(desk._site.stores.casebook._books[1], name, fail)
+            assert await ask(desk.silent_shards()) == [1]
+            others = {key for key in (*files, PAGE) if key_hash(key) % 2 == 0}
+            assert {line.key for line in await ask(desk.findings(failover.id, without=[1]))} == others
+            assert sum((await ask(desk.report(None, [1])))[1].values()) == len(others) > 0
+            assert await ask(desk.unsettled([1])) == {failover.id}
+
+
+def test_a_report_names_a_missing_file_and_outlasts_a_silent_shard():
+    assert run_script(silence_a_shard, Layout(shards=2)).offences == []

@@ -2,9 +2,11 @@
 
 import asyncio
 
+import pytest
 from steps import write
 
 from siteswitch.protocol.operations import Failover, Reconcile, Rejoin
+from siteswitch.scribe import scribe
 from siteswitch_lab.simulation import run
 from siteswitch_lab.simulation.layout import Layout
 
@@ -18,7 +20,11 @@ async def start_the_auditors_late(world, clients, faults, operator):
     await write(clients)
 
 
-def test_a_new_deployment_takes_writes_though_one_was_tried_before_its_auditors_started(monkeypatch):
+@pytest.mark.parametrize("marked", [True, False], ids=["today's scribe", "the scribe of 0.6.0"])
+def test_a_new_deployment_takes_writes_though_one_was_tried_before_its_auditors_started(monkeypatch, marked):
+    if not marked:
+        monkeypatch.setattr(scribe, "mark_first_rows", lambda *_: asyncio.sleep(0))
+
     def leave_empty(world):
         for site in world.storage.sites.values():
             for rows in site.rows:
@@ -29,7 +35,9 @@ def test_a_new_deployment_takes_writes_though_one_was_tried_before_its_auditors_
             world.kill(name)  # The run starts each node once.
 
     monkeypatch.setattr(run, "_install", leave_empty)
-    assert run.run_script(start_the_auditors_late, Layout(shards=2)).offences == []
+    offences = run.run_script(start_the_auditors_late, Layout(shards=2)).offences
+    stuck = [] if marked else ["east's rows were distrusted, though they never went back"]
+    assert [words.partition(": ")[2] for _, words in offences] == stuck
 
 
 async def empty_both_other_places(world, clients, faults, operator):

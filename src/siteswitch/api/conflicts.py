@@ -22,19 +22,27 @@ routes = Routes()
 class ConflictsQuery(Input):
     after: str | None = None
     limit: Annotated[int, Meta(ge=1, le=BATCH)] = BATCH
+    partial: bool = False
+    """Leave out the shards that do not answer, instead of failing."""
 
 
 class Conflicts(Struct):
     conflicts: list[views.Finding]
     next: str | None
+    silent_shards: list[int] = []
 
 
 @routes.get("/api/conflicts", "operator")
 async def conflicts(call: Call, query: ConflictsQuery) -> Conflicts:
     """One page of the stranded writes whose key was changed or deleted since."""
     await expect_writers_records(call)
-    lines = await call.desk.findings(None, ["conflict"], after=cursor_from(query.after), limit=query.limit)
-    return Conflicts([*map(views.Finding.of, lines)], cursor_after(lines[-1]) if len(lines) >= query.limit else None)
+    silent = await call.desk.silent_shards() if query.partial else []
+    lines = await call.desk.findings(
+        None, ["conflict"], after=cursor_from(query.after), limit=query.limit, without=silent
+    )
+    return Conflicts(
+        [*map(views.Finding.of, lines)], cursor_after(lines[-1]) if len(lines) >= query.limit else None, silent
+    )
 
 
 class ConflictQuery(KeyQuery):

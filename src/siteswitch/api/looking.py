@@ -64,7 +64,15 @@ async def check(call: Call, _: Input) -> Check:
 @routes.get("/api/explain")
 async def explain(call: Call, query: KeyQuery) -> dict[str, Any]:
     """One key's versions in every store of both sites, and why each site serves it as it does."""
-    return await call.desk.explain(call.key(query.kind, query.key))
+    key = call.key(query.kind, query.key)
+    informed = await call.desk.has_writers_records()
+    explained = await call.desk.explain(key)
+    if missing := (await call.desk.missing_links([key])).get(key):
+        explained["waits_for"] = [" ".join(link) for link in missing]
+    if not informed:
+        why = f"{call.desk.site} cannot confirm that it has the writer's records"
+        explained["findings_incomplete"] = f"{why}, so this key may have findings that are not listed"
+    return explained
 
 
 class HistoryQuery(Input):

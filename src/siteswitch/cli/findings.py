@@ -11,7 +11,7 @@ import msgspec
 from siteswitch import escaping
 from siteswitch.cli import wording
 from siteswitch.cli.orders import give, why_option
-from siteswitch.cli.outcome import Json, note, print_json, say
+from siteswitch.cli.outcome import EXIT_CODES, Json, note, print_json, say
 from siteswitch.cli.session import Session, common_options, examples, with_session
 from siteswitch.protocol.cases import FindingName, FindingState
 
@@ -31,11 +31,18 @@ def report(session: Session, operation: str | None, format_: str, **filters: str
     """List every finding of a failover or an audit, totals first.
 
     With jsonl and csv the totals go to standard error. With --json, only the totals are printed.
+    An incomplete report gives exit code 5.
     """
     totals = session.at_writer().get("/api/report", operation=operation)
     if session.json:
         print_json(totals)
-        return
+    else:
+        _list(session, totals, format_, filters)
+    if not totals["complete"]:
+        raise click.exceptions.Exit(EXIT_CODES["needs_attention"])
+
+
+def _list(session: Session, totals: Json, format_: str, filters: dict[str, str | None]) -> None:
     (say if format_ == "table" else note)(wording.totals(totals))
     if totals["operation"] is None:
         return

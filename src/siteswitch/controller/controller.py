@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from functools import partial
 from typing import Any
 
@@ -39,8 +39,10 @@ from siteswitch.runtime.retry import persist, repeat
 from siteswitch.scrub.scrubber import is_compared
 from siteswitch.site import Site
 from siteswitch.stores.base import StoreError
+from siteswitch.stores.wholeness import broken_links
 
 _RUNS_KEPT = 200
+_LINKS_S = 3.0
 _CLAIM_S = 5.0
 
 
@@ -287,7 +289,20 @@ class Controller:
         await self._catch_up()
         return await self._casebook.operations(limit)
 
-    async def report(self, operation: str | None) -> tuple[Operation, dict[tuple[str, FindingState], int]] | None:
+    async def silent_shards(self) -> list[int]:
+        return await self._reports.silent_cells()
+
+    async def missing_links(self, keys: Sequence[Key]) -> dict[Key, list[Key]]:
+        with contextlib.suppress(*FAULTS):
+            async with asyncio.timeout(_LINKS_S):
+                heads = await self._site.stores.heads(keys)
+                broken = await broken_links(self._site.stores, (link for one in heads.values() for link in one.links))
+            return {key: [link.key for link in head.links if link in broken] for key, head in heads.items()}
+        return {}
+
+    async def report(
+        self, operation: str | None, without: Collection[int] = ()
+    ) -> tuple[Operation, dict[tuple[str, FindingState], int]] | None:
         with contextlib.suppress(*FAULTS):
             # Just after a failover the report is here, and the other site may be silent.
             state = self._site.journal.state
@@ -307,7 +322,7 @@ class Controller:
         if not found:
             return None
         self._note_unprotected(found)
-        counts = await self._reports.counts(found)
+        counts = await self._reports.counts(found, without)
         return await as_it_stands(self._site, found), counts
 
     async def _latest_report(self) -> Operation | None:
@@ -321,8 +336,8 @@ class Controller:
                     return failover
         return next(iter(reports), None)
 
-    async def unsettled(self) -> set[str]:
-        return await self._casebook.unsettled()
+    async def unsettled(self, without: Collection[int] = ()) -> set[str]:
+        return await self._reports.book(without).unsettled()
 
     async def findings(
         self,
@@ -332,8 +347,9 @@ class Controller:
         after: tuple[Key, str] | None = None,
         limit: int = 10_000,
         each: bool = False,
+        without: Collection[int] = (),
     ) -> list[Finding]:
-        return await self._reports.findings(operation, states, after, limit, each=each)
+        return await self._reports.findings(operation, states, after, limit, each=each, without=without)
 
     async def conflict(self, key: Key, version: Version | None) -> conflicts.Sides:
         return await conflicts.show_conflict(self._site, key, version)

@@ -1,6 +1,6 @@
 """What the HTTP API, and through it the commands and the console, may ask of a controller."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import Any, Protocol
 
 from siteswitch.operations.conflicts import Sides
@@ -39,10 +39,18 @@ class Desk(Protocol):
 
     async def history(self, limit: int) -> list[Operation]: ...
 
-    async def report(self, operation: str | None) -> tuple[Operation, dict[tuple[str, FindingState], int]] | None:
+    async def silent_shards(self) -> list[int]:
+        """Those whose findings cannot be read, if some other's can. Reports can be read `without` them."""
+
+    async def missing_links(self, keys: Sequence[Key]) -> dict[Key, list[Key]]:
+        """What each of these keys lists, and cannot be served for want of. Empty if the stores do not say in time."""
+
+    async def report(
+        self, operation: str | None, without: Collection[int] = ()
+    ) -> tuple[Operation, dict[tuple[str, FindingState], int]] | None:
         """The named operation, or the latest failover or audit, with its lines counted by (finding, state)."""
 
-    async def unsettled(self) -> set[str]:
+    async def unsettled(self, without: Collection[int] = ()) -> set[str]:
         """The operations whose reports have open findings or conflicts."""
 
     async def findings(
@@ -53,6 +61,7 @@ class Desk(Protocol):
         after: tuple[Key, str] | None = None,
         limit: int = 10_000,
         each: bool = False,
+        without: Collection[int] = (),
     ) -> list[Finding]:
         """One page. The conflicts are the findings of all operations whose state is `conflict`.
 

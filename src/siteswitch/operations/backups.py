@@ -2,9 +2,10 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Iterable, Mapping
 
-from siteswitch.operations.run import Ended, Run, counted
+from siteswitch.operations.run import LAPSE_S, Ended, Run, counted
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.operations import Failover
 from siteswitch.protocol.trust import Verified
@@ -44,6 +45,14 @@ async def lost_journal(site: Site) -> Problem | None:
             if await keepers_are_empty() and (why := await sign()) and await keepers_are_empty():
                 return Problem("journal", why, _WAY_OUT, "outage")
     return None
+
+
+def start_over_without_journal(run: Run) -> None:
+    """Lets a failover that was taken over go on as a new one. With no journal, only the wall clock dates it."""
+    if not abs(time.time() - run.operation.started) < LAPSE_S:
+        why = "Its controller stopped before any epoch opened, and nothing shows that the order still holds."
+        raise Ended("unknown", why, "See `status` before you decide again.")
+    run.resumed = False
 
 
 async def accept_old_databases(run: Run, order: Failover) -> Ended | None:

@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable, Mapping
 from functools import partial
 
 from siteswitch.operations import trial
-from siteswitch.operations.backups import accept_old_databases, lost_journal
+from siteswitch.operations.backups import accept_old_databases, lost_journal, start_over_without_journal
 from siteswitch.operations.moves import OPEN_S, await_scribe, expect_epoch, follow, start_over_if_unbegun
 from siteswitch.operations.report import Reporting, await_report
 from siteswitch.operations.run import Ended, Run, counted
@@ -64,6 +64,8 @@ async def _fail_over(
     run: Run, order: operations.Failover, observer: Observer, report: Callable[[], Awaitable[Ended]]
 ) -> Ended:
     site, operation = run.site, run.operation
+    if run.resumed and order.accept_backup and await lost_journal(site):
+        start_over_without_journal(run)
     await start_over_if_unbegun(run)
     if not run.resumed:
         run.step(operations.CHECK)

@@ -123,7 +123,7 @@ async def await_scribe(site: Site, timeout_s: float) -> State | None:
     first = None
     while clock.now() < deadline:
         tips = await journal.survey()
-        if journal.decisive(tips):
+        if journal.decisive(tips) and any(tip.state for tip in tips.values()):
             first = first or journal.tip.last
             if max(tip.safe for tip in tips.values()) > first:
                 return journal.state

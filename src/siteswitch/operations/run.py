@@ -23,7 +23,7 @@ from siteswitch.site import Site
 from siteswitch.stores.base import StoreError
 
 log = logging.getLogger(__name__)
-_LAPSE_S = 300.0
+LAPSE_S = 300.0
 _RECORD_S = 5.0
 
 
@@ -157,7 +157,7 @@ class Run:
         """
         await self.site.journal.survey()
         with contextlib.suppress(Unreachable):
-            if (seconds := self._journal_s() - self._left_at) < _LAPSE_S:
+            if (seconds := self._journal_s() - self._left_at) < LAPSE_S:
                 return max(seconds, 0)
         return None
 

@@ -15,6 +15,7 @@ from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.cases import DAMAGE
 from siteswitch.protocol.journal import Intent, Lane, State
 from siteswitch.protocol.keys import Head, Key, Revision
+from siteswitch.protocol.ledger import Ledger
 from siteswitch.protocol.messages.scribes import Distrust
 from siteswitch.protocol.naming import shard_name
 from siteswitch.protocol.transactions import is_row
@@ -116,13 +117,25 @@ async def _copy_rows(site: Site, cell: Cell, tally: Tally) -> Version:
     if accepted == _acceptance(life, with_peer=False):
         return start
     mark = (theirs := await site.peer.rows[cell.index].record()).mark("rows")
-    if mark < ORIGIN and not state.intents and site.name == site.config.first_writer:
+    if mark < ORIGIN and site.name == site.config.first_writer and await _has_never_written(site):
         return ORIGIN  # Nothing has ever been written, and the first writer's rows are the truth.
     is_whole = mark >= start and state.sites[site.peer_name].standing == "member"
     if not is_whole and accepted != _acceptance(life, with_peer=True):
         way_out = f", and this database is older than the journal. Restore a later backup, or {_way_out(state)}"
         raise Unreachable(f"{site.peer_name} has no whole copy of the rows to give{way_out if state.intents else ''}")
     return max(await _take_rows(site, cell, theirs, tally), start)
+
+
+async def _has_never_written(site: Site) -> bool:
+    """The journal has every intent that there ever was, and each was refused. Release 0.6.0 granted some too early."""
+    journal, intents, refused = site.journal, site.journal.state.intents, 0
+    if intents and journal.tip.start <= ORIGIN:
+        ledger = Ledger(journal.tip.start)
+        async for batch in journal.replay(ledger, journal.tip.last):
+            if batch.committed or batch.transactions or batch.losses:
+                return False
+            refused += len(batch.refused)
+    return refused >= intents
 
 
 def _way_out(state: State) -> str:

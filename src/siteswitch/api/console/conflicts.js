@@ -4,6 +4,7 @@ import { get, order, save } from "./api.js";
 import { changedWords, diff } from "./diff.js";
 import { REFRESH_MS, count, every, field, h, inOrder, keyName, loader, moment, notice, plural, put, refresher, visible } from "./dom.js";
 import { verdict } from "./operation.js";
+import { silentShards } from "./report.js";
 import { latest } from "./writes.js";
 
 const CONTEXT_LINES = 3;
@@ -104,10 +105,11 @@ export function conflicts(session) {
 
   const load = refresher(list, async () => {
     busy = true;
-    const page = await get("/api/conflicts", { after, limit: 50 }).finally(() => (busy = false));
+    const page = await get("/api/conflicts", { after, limit: 50, partial: true }).finally(() => (busy = false));
     return [[after, page], () => [
       h("h2", "Conflicts"),
-      h("p.quiet", page.conflicts.length ? "Choose one to compare." : after ? "There are no more." : "There are no conflicts."),
+      silentShards(page),
+      h("p.quiet", page.conflicts.length ? "Choose one to compare." : page.silent_shards.length ? "The others have none." : after ? "There are no more." : "There are no conflicts."),
       page.conflicts.map(choice),
       after && h("button.plain", { onclick: () => turnTo(null) }, "Back to the first"),
       page.next && h("button.plain", { onclick: () => turnTo(page.next) }, "Next 50"),

@@ -15,6 +15,9 @@ const FINDINGS = {
 };
 const STATES = ["open", "restored", "conflict", "removed", "discarded", "given_up"];
 
+export const silentShards = ({ silent_shards: silent }) =>
+  silent.length > 0 && notice("warn", `This is not everything. These shards do not answer: ${silent.join(", ")}.`);
+
 const otherReports = ({ other_reports: others }) =>
   others.length > 0 && notice("warn", ["This is not everything. Open findings or conflicts wait in ",
     others.map((id, index) => [index > 0 && ", ", h("a", { href: `#report/${id}` }, id)]), "."]);
@@ -51,7 +54,7 @@ function lines(operation) {
     const found = [];
     failed = false;
     do {
-      page = await get("/api/report/findings", { ...filter(), after: page.next, limit: PAGE_LINES - found.length }).catch((error) => {
+      page = await get("/api/report/findings", { ...filter(), partial: true, after: page.next, limit: PAGE_LINES - found.length }).catch((error) => {
         failed ||= isLatest();
         throw error;
       });
@@ -60,13 +63,13 @@ function lines(operation) {
     if (!isLatest()) return null;
     following = page.next;
     next.ariaDisabled = !following;
-    if (found.length === 0) return h("p.quiet", "No lines match.");
-    return table(["Key", "Write", "Version", "Finding", "Stores", "State"], found.map((line) => [
+    if (found.length === 0) return [silentShards(page), h("p.quiet", "No lines match.")];
+    return [silentShards(page), table(["Key", "Write", "Version", "Finding", "Stores", "State"], found.map((line) => [
       [keyName(line.key), h("span.quiet", ` ${line.kind}`)],
       [line.time ? `${line.action ?? "made"} ${moment(line.time)}` : line.action ?? "unknown", line.actor && [" by ", keyName(line.actor)]], line.version,
       words(line.finding), line.stores.join(", "),
       [badge(line.state), h("span.quiet", ` ${line.note || (line.finding === "resurrected" && line.state === "removed" ? "the delete was applied in time" : "")}`)],
-    ]));
+    ]))];
   });
 
   function go(to) {

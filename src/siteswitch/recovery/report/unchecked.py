@@ -7,7 +7,7 @@ down, and nothing has to be taken back when the exact lines replace them.
 import heapq
 from bisect import bisect_right
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 from msgspec.structs import replace
 
@@ -20,6 +20,8 @@ from siteswitch.protocol.operations import Operation
 from siteswitch.protocol.transactions import rows_of
 from siteswitch.protocol.versions import Version
 from siteswitch.recovery.report.actors import with_actors
+from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.stores.base import Casebook
 from siteswitch.stores.casebooks import first_lines, only
@@ -53,8 +55,24 @@ class Reports:
         self._site = site
         self._read: tuple[object, list[Finding]] = None, []
 
-    async def counts(self, operation: Operation) -> dict[tuple[str, FindingState], int]:
-        stored, unchecked = await self._sources(operation)
+    async def silent_cells(self) -> list[int]:
+        async def answers(cell: int) -> bool:
+            try:
+                await only(self._site.stores.casebook, [cell]).unsettled()
+            except FAULTS:
+                return False
+            return True
+
+        if len(cells := range(len(self._site.stores.cells))) == 1:
+            return []
+        answered = await together(map(answers, cells))
+        return [cell for cell in cells if not answered[cell]] if any(answered) else []
+
+    def book(self, without: Collection[int]) -> Casebook:
+        return only(self._site.stores.casebook, set(range(len(self._site.stores.cells))).difference(without))
+
+    async def counts(self, operation: Operation, without: Collection[int] = ()) -> dict[tuple[str, FindingState], int]:
+        stored, unchecked = await self._sources(operation, without)
         counts = Counter(await stored.counts(operation.id) if stored else {})
         return dict(counts + Counter({("maybe_lost", "open"): len(unchecked)}))
 
@@ -66,10 +84,11 @@ class Reports:
         limit: int,
         *,
         each: bool = False,
+        without: Collection[int] = (),
     ) -> list[Finding]:
         each = each or id_ is None
         operation = await self._site.stores.casebook.operation(id_) if id_ else None
-        stored, unchecked = await self._sources(operation)
+        stored, unchecked = await self._sources(operation, without)
         lines = await stored.findings(id_, states, after=after, limit=limit, each=each) if stored else []
         if stored and not each:
             lines = await _with_given_up(stored, lines)
@@ -77,20 +96,23 @@ class Reports:
         wanted = (line for line in unchecked[start:] if not states or line.state in states)
         lines = first_lines(heapq.merge(lines, wanted, key=_place), limit)
         # The first shard has the actors' key, and must not hide the report while it is down.
-        return lines if operation and 0 in operation.unchecked else await with_actors(self._site.stores, lines)
+        is_down = 0 in without or (operation and 0 in operation.unchecked)
+        return lines if is_down else await with_actors(self._site.stores, lines)
 
-    async def _sources(self, operation: Operation | None) -> tuple[Casebook | None, list[Finding]]:
+    async def _sources(
+        self, operation: Operation | None, without: Collection[int]
+    ) -> tuple[Casebook | None, list[Finding]]:
         stores = self._site.stores
         if not (operation and operation.unchecked and (pending := self._site.journal.state.failover)):
-            return stores.casebook, []
+            return self.book(without), []
         if pending.operation != operation.id:
-            return stores.casebook, []
+            return self.book(without), []
         if self._read[0] != (name := (pending.opened, pending.since, operation.unchecked)):
             state = self._site.journal.state  # A write may have arrived and yet be hidden by a stale cache entry.
             since = min(pending.since, state.sites[state.writer].marks.get("cache", 0))
             newest = await self._newest(since, pending.opened, operation.unchecked)
             self._read = name, [_line(operation.id, newest[key]) for key in sorted(newest)]
-        checked = set(range(len(stores.cells))) - operation.unchecked
+        checked = set(range(len(stores.cells))) - operation.unchecked - set(without)
         return only(stores.casebook, checked) if checked else None, self._read[1]
 
     async def _newest(self, since: Version, opened: Version, cells: set[int]) -> dict[Key, Intent]:
