@@ -7,7 +7,7 @@ A backup tool copied the older version over the last copy of the newer one. And 
 
 ## The rule
 
-A key is lost while a put above its head is lost, may have been acknowledged, and has no finding that has ended. guard/lost.py is the only place that says so.
+A key is lost while a put above its head is lost, may have been acknowledged, and has no finding that has ended. stores/lost_keys.py is the only place that says so.
 A put with no outcome counts only if a failover may have voided that outcome.
 At first that meant any put below a void. The drill `two-places-lost` then found a key withheld, and in no report, for a put that an earlier restart had settled.
 
@@ -23,7 +23,15 @@ None of these was measured.
 | Does a later upload meet a link to a lost version? | Yes, as with no failover. The harm came from telling the uploader that the name was free, and reads and conditions no longer do. | Withholding the page until the conflict is settled. A user could then not mend a page by uploading its file again, and every such rejoin would leave findings open. |
 | Are conditional deletes refused too? | No. A delete is one of the ways out, and Django's are conditional. The lost write becomes a conflict. | Refusing them. |
 
+## Three of those choices were reversed
+
+- **A conflict no longer ends it.** A put of which only the parcel is left becomes a conflict above an unchanged head, so a backup tool met the same older version. A conflict that is only a repair's copy of something older than the head, or that missed a delete, still withholds nothing.
+- **A delete that names a version is refused.** Its condition is false, or cannot be judged. Django's own deletes have looked at the lost writes, and say so with `Write.knows_losses`.
+- **Links ask the rule.** Once a lost file answered 503, a page was served whose file was not. Another upload does not meet a link to a lost version either, since the operator may yet keep the lost one. Editing the page mends it. The fear that rejoins would stay open is met by letting the file's conflict stand for its pages: their own findings end.
+
+A link costs a query only if its key is lost, or if its version lies beneath the head and before a failover or a restore. Each recorded loss posts a notice, so that held pages are checked again. Turning the holders' era at each failover would have done that too, but would have rechecked every page.
+
 ## What it leaves
 
-An incomplete failover knows nothing of the writes in its void range, so their keys read as older until the rejoin.
+A site that goes on alone knows nothing of the writes in its void range, so their keys read as older until the rejoin. No rule can withhold just those: a history in which the other two places took a write, and one in which they did not, leave this site the same disks. Withholding every key would be right, and is what the site does until the operator gives `--accept-missed-deletes`. A witness that returns before the old site has those intents, and they are still read only at the rejoin.
 At the standby, a key may show its older version between the end of its finding and the arrival of its replay.

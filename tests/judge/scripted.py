@@ -1,7 +1,7 @@
 """An honest run, written straight into a record, with hooks at which a test can plant a violation."""
 
 from siteswitch_lab.judge.checker import judge
-from siteswitch_lab.judge.record import EPOCH_STRIDE, SEED, Call, Finding, Record, Step, show_version
+from siteswitch_lab.judge.record import EPOCH_STRIDE, SEED, Call, Finding, Record, Step, parse_version, show_version
 
 SITES = ("east", "west")
 NAMED = ("victim", "lost", "clash", "dangling", "deleted")
@@ -56,6 +56,14 @@ class Run:
     def list(self, call, finding, state):
         self.lines.append((call.kind, call.key, show_version(call.version), finding, state))
 
+    def conflict(self, call):
+        self.conflicts.append({"kind": call.kind, "key": call.key, "version": show_version(call.version)})
+
+    def lost_keys(self):
+        """Less those that a test has the site serve all the same."""
+        lost = (line for line in self.lines if line[3] == "lost" and line[1] in self.shown.keys() - self.served)
+        return [key for _, key, version, *_ in lost if self.shown[key].version < parse_version(version)]
+
     def report(self, *, repaired=False):
         lines = [Finding(*line[:4], line[4] if repaired else "open") for line in self.lines]
         self.step("command", "report", "--operation", "7", findings=lines)
@@ -85,7 +93,7 @@ class Run:
         def hook(name):
             hooks.pop(name, lambda run: None)(self)
 
-        self.unavailable, self.conflicts = ["dangling"], [{"kind": "page", "key": "clash"}]
+        self.unavailable, self.conflicts, self.served = ["dangling"], [], set()
         self.churn()
         hook("before_switch")
         self.move("switch", "west")
@@ -95,6 +103,7 @@ class Run:
         self.clash = self.write("clash")
         self.list(self.lost, "lost", "restored")
         self.list(self.clash, "lost", "conflict")
+        self.conflict(self.clash)
         self.list(self.write("dangling"), "dangling", "restored")
         self.list(self.write("deleted", "DELETE"), "resurrected", "removed")
         self.shown.update(lost=self.seeded["lost"], clash=self.seeded["clash"])
@@ -104,7 +113,7 @@ class Run:
         self.report()
         self.write("clash")
         hook("after_failover")
-        self.sweep("survey", ["east"], self.unavailable, epoch=self.epoch)
+        self.sweep("survey", ["east"], [*self.unavailable, *self.lost_keys()], epoch=self.epoch)
         self.report()
         self.step("fault", "start", "west")
         self.step("command", "rejoin", "--site", "west", outcome="done")

@@ -101,6 +101,7 @@ def deny_long_after_an_unanswered_delete(run, frozen=False):
 
 
 def lose_what_the_standby_had_shown(run):
+    run.served.add("victim")
     run.write("victim")
     run.read("victim", site="east")
     run.new = run.write("victim")
@@ -126,7 +127,7 @@ def report_damage(call, finding="lost"):
 
 def call_a_lone_loss_a_conflict(run):
     lose_and_list(run, state="conflict")
-    run.conflicts.append({"kind": "page", "key": "victim"})
+    run.conflict(run.new)
 
 
 def switch_and_go_back(run):
@@ -153,6 +154,7 @@ def lose_a_listed_file(run):
 
 
 def list_the_older_of_two(run):
+    run.served.add("victim")
     lose_and_list(run)
     run.new = run.write("victim")
     run.shown["victim"] = run.old
@@ -197,7 +199,7 @@ PLANTED = {
     ),
     "a failover loses what the new site had shown, under a line for a later write": (
         {"before_failover": lose_what_the_standby_had_shown, "after_repair": restore},
-        {"complete_report": VICTIM},
+        {"complete_report": VICTIM, "no_wrong_data": VICTIM},
     ),
     "the standby serves a page and denies its file": (
         {"before_switch": deny_a_listed_file_at_the_standby},
@@ -250,7 +252,7 @@ PLANTED = {
     ),
     "the report names an older version than the one lost": (
         {"before_failover": list_the_older_of_two, "after_repair": lambda run: run.shown.update(victim=run.new)},
-        {"complete_report": VICTIM},
+        {"complete_report": VICTIM, "no_wrong_data": VICTIM},
     ),
     "the report is late": (
         {"at_the_end": lambda run: setattr(run.failover, "start", run.failover.end - 301)},
@@ -301,8 +303,11 @@ PLANTED = {
         {"no_wrong_data": VICTIM},
     ),
     "a page hides its lost file": (
-        {"before_failover": lose_a_listed_file, "after_repair": lambda run: run.replay("File", run.upload)},
-        {"no_wrong_data": VICTIM},
+        {
+            "before_failover": lambda run: (lose_a_listed_file(run), run.served.add("File")),
+            "after_repair": lambda run: run.replay("File", run.upload),
+        },
+        {"no_wrong_data": ["media/File", *VICTIM]},
     ),
     "the writer misses its own write": (
         {"before_switch": lambda run: (remember(run), read_old(run))},
@@ -346,6 +351,10 @@ PLANTED = {
             "after_failover": lambda run: run.write("victim", redirects=1),
         },
         {"few_false_alarms": VICTIM},
+    ),
+    "a lost key is served as its older version": (
+        {"before_failover": lose_and_list, "after_failover": read_old, "after_repair": restore},
+        {"no_wrong_data": VICTIM},
     ),
     "a lost write is never restored": ({"before_failover": lose_and_list}, {"sites_agree": VICTIM}),
     "a repair overwrites a newer write": (
@@ -431,7 +440,7 @@ def report_a_page_for_its_file(run):
     lose_a_listed_file(run)
     run.list(run.shown["victim"], "dangling", "restored")
     run.lines[-2] = (*run.lines[-2][:4], "conflict")
-    run.conflicts.append({"kind": "media", "key": "File"})
+    run.conflicts.append({"kind": "media", "key": "File", "version": run.lines[-2][2]})
 
 
 def find_the_work_done(run):

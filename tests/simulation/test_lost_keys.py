@@ -64,7 +64,7 @@ async def lose_two_places_at_once(scene):
         await scene.operator.order(ALONE)
         assert (put.carried, await scene.shown()) == (True, "unavailable")
         await scene.operator.order(Reconcile(give_up_on="east"))
-        assert (states(scene), await scene.shown()) == (["conflict"], "absent")
+        assert (states(scene), await scene.shown()) == (["conflict"], "unavailable")
         assert (await scene.operator.order(Resolve(FILE, "stranded"))).outcome == "done"
         assert (await scene.clients.read(FILE, "west")).found.body.read() == put.change.body
 
@@ -81,7 +81,9 @@ async def rejoin_past_a_put_in_flight(scene):
         scene.ending.close()
         await scene.operator.order(ALONE)
     await rejoin(scene)
-    assert (states(scene), await scene.shown()) == (["conflict"], "absent")
+    assert (states(scene), await scene.shown()) == (["conflict"], "unavailable")
+    await scene.operator.order(Resolve(FILE, "current"))
+    assert await scene.shown() == "absent"
 
 
 def test_a_rejoin_closes_a_put_that_was_in_flight_without_applying_it():

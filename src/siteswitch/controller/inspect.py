@@ -9,6 +9,7 @@ from siteswitch.protocol.versions import show
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
+from siteswitch.stores.lost_keys import lost_links, read_current
 from siteswitch.stores.sharded import Stores
 from siteswitch.stores.wholeness import is_whole, with_broken_links
 
@@ -45,12 +46,15 @@ async def _look(stores: Stores, key: Key) -> dict[str, Any]:
             whole = await is_whole(stores, (key, revision.version), revision.body)
             line[revision.body.store] = "whole" if whole else "missing or corrupt"
         revisions.append(line)
-    head = (await stores.heads([key])).get(key)
-    if head is None or head.deleted:
+    current = await read_current(stores, stores.shard_index(key), [key])
+    head = current.heads.get(key)
+    if lost := current.lost.get(key):
+        served_as, why = "unavailable", f"{show(lost[-1].version)} was lost, and has not been repaired or settled yet"
+    elif head is None or head.deleted:
         served_as, why = "not found", f"it was deleted at {show(head.version)}" if head else "it has no row"
     elif not await is_whole(stores, (key, head.version), head.body):
         served_as, why = "unavailable", f"the body of {show(head.version)} is missing or corrupt"
-    elif await with_broken_links(stores, [head]):
+    elif await with_broken_links(stores, [head]) or await lost_links(stores, head.links):
         served_as, why = "unavailable", "a key that it lists is missing"
     else:
         served_as, why = show(head.version), "that is its newest revision here, and it is whole"

@@ -8,7 +8,7 @@ from collections.abc import Sequence
 
 from siteswitch.guard.errors import Missing
 from siteswitch.protocol.journal import Intent
-from siteswitch.protocol.keys import Head, Key
+from siteswitch.protocol.keys import Head, Key, no_head
 from siteswitch.protocol.leases import Holder
 from siteswitch.stores.base import Rows
 from siteswitch.stores.losses import pages_of_losses
@@ -17,10 +17,6 @@ from siteswitch.stores.sharded import Stores
 _PAGE = 5_000
 _ONLY_THE_PEER = "Only the other site can say whether {} has an earlier revision, and it has not rejoined."
 _ONLY_THE_REPAIR = "A lost write of {} has not been repaired yet, and its earlier revision may be gone."
-
-
-def no_head(key: Key) -> Head:
-    return Head(key, 0, True, 0, None, ())
 
 
 async def expect_known(stores: Stores, holder: Holder, head: Head) -> None:

@@ -117,10 +117,9 @@ class FileChanges:
             condition = Condition(one_of=(version := head.version,))
         elif head.last_delete < version and body is None:
             raise NameTaken("The file has been stored again meanwhile.")
+        tombstone, request = Revision(key, 0, deleted=True), request_for(f"finish {key}", version)
         try:
-            await self._writer.write(
-                Write(Revision(key, 0, deleted=True), condition, request_for(f"finish {key}", version), first_try=True)
-            )
+            await self._writer.write(Write(tombstone, condition, request, first_try=True, knows_losses=True))
         except (ConditionFailed, NotFound) as error:
             if await self._head(key) != head:
                 raise Overtaken("The file has been written meanwhile.") from error

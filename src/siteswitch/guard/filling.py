@@ -16,7 +16,7 @@ from siteswitch.guard.loading import Parts
 from siteswitch.guard.reads import MOST_HELD_BYTES, Reader
 from siteswitch.guard.renewing import Renewer
 from siteswitch.payload import Payload
-from siteswitch.protocol.keys import Head, Key, Link
+from siteswitch.protocol.keys import Head, Key, Link, no_head
 from siteswitch.protocol.shares import Share
 from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import batches, runs_of
@@ -227,7 +227,8 @@ class Filler:
 
         async def ask(shard: int, links: list[Link]) -> None:
             try:
-                listed, _ = await reader.freshness.read_all(shard, [link.key for link in links], with_data=False)
+                current = await reader.freshness.read_all(shard, [link.key for link in links], with_data=False)
+                listed = [current.heads.get(link.key) or no_head(link.key) for link in links]
                 recorded = await reader.loader.on_record(self._stores.cells[shard], listed)
             except (StoreError, GuardError):
                 self._breakers[shard].failed()
@@ -235,7 +236,8 @@ class Filler:
             self._breakers[shard].succeeded()
             for link, head, yes in zip(links, listed, recorded, strict=True):
                 is_new_enough = head.version >= link.version and judge(link.key, link.version) == "live"
-                whole[link] = yes and is_new_enough and not reader.freshness.doubts.is_open(link.key)
+                may_be_lost = link.key in current.lost or reader.may_have_passed_a_loss(link, head)
+                whole[link] = yes and is_new_enough and not (may_be_lost or reader.freshness.doubts.is_open(link.key))
 
         await together(
             ask(*part) for part in by_shard.items() if self._is_patient() or self._breakers[part[0]].allows()

@@ -15,14 +15,12 @@ from typing import Any
 
 from msgspec import Struct
 
-from siteswitch.guard.collected import no_head
 from siteswitch.guard.doubts import Doubts, Moment
 from siteswitch.guard.errors import Unavailable
 from siteswitch.guard.held import Copy
 from siteswitch.guard.lease import Lease
-from siteswitch.guard.lost import Current, read_current
 from siteswitch.payload import Payload
-from siteswitch.protocol.keys import Head, Key
+from siteswitch.protocol.keys import Key, no_head
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import Batcher
@@ -31,6 +29,7 @@ from siteswitch.runtime.tasks import Signal, together
 from siteswitch.site import Site
 from siteswitch.stores.base import NOTICE_ID_BYTES, Floors, StoreError
 from siteswitch.stores.cached import CachedRow, encode, intact
+from siteswitch.stores.lost_keys import Current, read_current
 from siteswitch.stores.sharded import Stores, cache_name
 
 Then = Callable[[Copy[Any], bool], None]
@@ -336,17 +335,13 @@ class Freshness:
             }
             if len(tickets) < len(keys) or sum(node.is_awaited() for node in passed_over):
                 raise Unavailable("This site's cache does not answer, or is still catching up.")
-        current = await self._read_all(shard, keys, with_data=with_data)
+        current = await self.read_all(shard, keys, with_data=with_data)
         if not self._lease.valid:
             raise Unavailable("This process has lost its lease.")
         tickets = tickets if self._may_fill(current.floors) else {}
         return [_pointer(current, key, tickets.get(key)) for key in keys]
 
-    async def read_all(self, shard: int, keys: list[Key], *, with_data: bool) -> tuple[list[Head], dict[Key, bytes]]:
-        current = await self._read_all(shard, keys, with_data=with_data)
-        return [current.heads.get(key) or no_head(key) for key in keys], current.data
-
-    async def _read_all(self, shard: int, keys: list[Key], *, with_data: bool) -> Current:
+    async def read_all(self, shard: int, keys: list[Key], *, with_data: bool) -> Current:
         current = await read_current(self._stores, shard, keys, _JOINED_BYTES if with_data else None)
         if not self._believes(shard, current.floors):
             raise Unavailable("This site's database is still catching up.")

@@ -19,6 +19,7 @@ from siteswitch.guard.loading import Loader, Parts
 from siteswitch.guard.lost import LOST
 from siteswitch.guard.transit import Transit
 from siteswitch.protocol.keys import MAX_NAME_BYTES, Head, Key, Link, key_hash
+from siteswitch.protocol.versions import epoch_of
 from siteswitch.replication.evict import evict_if_possible
 from siteswitch.replication.misses import Misses
 from siteswitch.runtime.batcher import Batcher
@@ -28,6 +29,7 @@ from siteswitch.site import Site
 from siteswitch.site.notices import Notice, doubt_keys
 from siteswitch.stores.base import NEAREST_BYTES, StoreError
 from siteswitch.stores.cached import CachedRow
+from siteswitch.stores.lost_keys import lost_links
 from siteswitch.stores.wholeness import broken_links, is_whole
 
 T = TypeVar("T")
@@ -70,6 +72,7 @@ class Reader:
         self.freshness = Freshness(site, lease)
         self.loader, self._misses, self._transit = Loader(site, lease), Misses(site), Transit(site, lease.holder)
         self._notices = Batcher(site.tasks, self._post, at_once=1, linger_s=_NOTICE_S * len(site.stores.caches))
+        self._lost_links = [Batcher(site.tasks, self._are_lost, at_once=2, size=200) for _ in site.stores.rows]
         self._reads: dict[tuple[Key, Form[Any]], asyncio.Future[Copy[Any]]] = {}
         self._next_reads: dict[tuple[Key, Form[Any]], asyncio.Future[Copy[Any]]] = {}
         lease.on_deletes = self.held.drop
@@ -352,7 +355,9 @@ class Reader:
 
     async def check_link(self, link: Link, *, seen: bool, wait: bool) -> int:
         """Raises if it is missing. Returns about how many bytes it may have had to read."""
-        pointer = await self.freshness.look_up(link.key)
+        doubts = self.freshness.doubts
+        noticed = doubts.has_heard_of(link.key) and doubts.is_open(link.key)  # Its loss may come before its eviction.
+        pointer = await self.freshness.look_up(link.key, use_cache=not noticed)
         head, judge = pointer.row.head, self._holder.judge
 
         def is_excused() -> bool:
@@ -362,6 +367,9 @@ class Reader:
 
         if is_excused():
             return 0
+        may_be_lost = pointer.lost or self.may_have_passed_a_loss(link, head)
+        if may_be_lost and await self._lost_links[self._stores.shard_index(link.key)].submit(link):
+            raise Missing("A write of a file that it lists was lost, and has not been repaired or settled yet.")
         if judge(link.key, head.version) != "live" or any(inner.version for inner in head.links):
             pointer.ticket = None  # An entry would also vouch for the keys that it lists, which nobody has checked.
         size = head.body.size if head.body and not pointer.cached else 0
@@ -376,6 +384,18 @@ class Reader:
         if head.version < link.version:  # The cache trails, and would go on hiding the file from this reader.
             await evict_if_possible(self._stores, [(link.key, link.version)])
         return size
+
+    def may_have_passed_a_loss(self, link: Link, head: Head) -> bool:
+        """The head has replaced a version that a failover or a restore may have lost."""
+        if not (state := self._holder.state) or not head.last_delete < link.version < head.version:
+            return False
+        restored = any(link.version <= site.rolled_back for site in state.sites.values())
+        moved = epoch_of(link.version) < epoch_of(head.version) and link.version < max(state.failovers, default=0)
+        return restored or moved
+
+    async def _are_lost(self, links: list[Link]) -> list[bool]:
+        lost = await lost_links(self._stores, links)
+        return [link in lost for link in links]
 
     async def _wait_for_link(self, link: Link, head: Head, holds: Callable[[], Awaitable[bool]]) -> bool:
         if await self._transit.arrival(link.version, holds):

@@ -27,6 +27,7 @@ from siteswitch.recovery.repair.rows import keep_rows
 from siteswitch.recovery.report.actors import with_actors
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.site import Site
+from siteswitch.stores.lost_keys import read_current
 from siteswitch.stores.sharded import Stores
 from siteswitch.stores.wholeness import load_body
 
@@ -203,11 +204,14 @@ async def _keep_stranded(site: Site, order: operations.Resolve) -> Version:
         return kept  # An earlier try wrote it, and ended before it could say so.
     _require_expected(order, head)
     lineage = Lineage(await site.stores.shard(key).losses_above([(key, 0)]), {revision.version: revision}, head)
+    # A put of which only the parcel is left is a conflict though nothing has happened to its key since.
+    lost = (await read_current(site.stores, site.stores.shard_index(key), [key])).lost.get(key, ())
+    follows_head = not is_row(key) and any(put.version == revision.version for put in lost)
     if await is_withheld(site, head):
         if revision.deleted:
             await _release(site, order)
             return kept
-    elif head and (head.deleted or head.last_delete > lineage.first_written(revision.version)):
+    elif head and ((head.deleted and not follows_head) or head.last_delete > lineage.first_written(revision.version)):
         if revision.deleted:
             next_step = "Close the conflict with `conflicts resolve --keep current`."
             raise Ended("refused", "That write is a delete, and the key has been deleted again since.", next_step)

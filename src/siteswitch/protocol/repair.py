@@ -45,6 +45,8 @@ class Evidence:
     """Newest first. It may be left out unless `needs_history` says otherwise."""
     whole: Container[Version] = ()
     """Those of the `given_up` revisions whose body a site has."""
+    resent: Mapping[Version, Version] = field(default_factory=dict)
+    """The lost writes whose resends have committed here, each with the version of that resend."""
 
     @cached_property
     def lineage(self) -> Lineage:
@@ -240,4 +242,6 @@ def _without_body(case: Case, evidence: Evidence) -> Ending:
         return rolled_back
     if evidence.with_peer and case.head and case.head.last_delete > case.finding.version:
         return DELETED  # Its own site has swept its row or its body.
+    if evidence.give_up and (resend := evidence.resent.get(case.finding.version)):
+        return lost_writes.sent_again(case.finding, resend)
     return GIVEN_UP if evidence.give_up else OPEN

@@ -17,11 +17,12 @@ from siteswitch.protocol.keys import Revision
 from siteswitch.protocol.ledger import Ledger
 from siteswitch.protocol.lost_writes import REPLACED
 from siteswitch.protocol.messages.scribes import Lose
-from siteswitch.protocol.transactions import LEFT_OUT, is_left_out, transaction_of
+from siteswitch.protocol.transactions import LEFT_OUT, is_left_out, is_row, transaction_of
 from siteswitch.protocol.versions import NEWER_THAN_ANY, Version, show
 from siteswitch.replication.evict import evict_if_possible
 from siteswitch.runtime.faults import Fault
 from siteswitch.site import Site
+from siteswitch.site.notices import doubt_keys
 from siteswitch.stores.base import Rows
 from siteswitch.stores.sharded import Stores
 
@@ -61,7 +62,14 @@ async def lose_then_list(
     await _record(site, losses, judged_under)
     await set_aside(site.stores, losses)
     await evict_if_possible(site.stores, [(loss.intent.key, NEWER_THAN_ANY) for loss in losses])
+    await doubt_lost(site, losses)
     await record_findings(site.stores, findings)
+
+
+async def doubt_lost(site: Site, losses: Sequence[Loss]) -> None:
+    """Once they have been set aside. A process may hold rows that list their keys."""
+    puts = (loss.intent for loss in losses if not (loss.moot or loss.intent.deleted))
+    await doubt_keys(site, [put.key for put in puts if not is_row(put.key)])
 
 
 async def declare_moot(site: Site, losses: Sequence[Loss]) -> None:

@@ -12,6 +12,7 @@ from siteswitch.protocol.versions import Version
 from siteswitch.runtime.batcher import runs_of
 from siteswitch.runtime.tasks import each
 from siteswitch.stores.base import NEAREST_BYTES, Bodies, Busy, ObjectId, StoreError, Unreadable
+from siteswitch.stores.lost_keys import lost_links
 from siteswitch.stores.sharded import Stores
 
 Flaw = Literal["absent", "corrupt", "unreadable"]
@@ -132,6 +133,7 @@ async def links_to_losses(stores: Stores, absent: Iterable[Link]) -> list[Link]:
     found = await stores.by_shard(since, lambda key: key, lambda rows, part: rows.newest_losses(part))
     links = [Link(key, version) for part in found for key, version in part.items() if version > since[key]]
     dead = await dead_links(stores, links)
+    dead -= await lost_links(stores, filter(dead.__contains__, links))
     return [link for link in links if link not in dead]
 
 
@@ -163,8 +165,12 @@ async def _can_be_served(stores: Stores, head: Head) -> bool:
 
 
 async def with_broken_links(stores: Stores, heads: Iterable[Head]) -> dict[Key, set[Store]]:
-    """The heads that cannot be served for want of something that they list."""
+    """The heads that cannot be served for want of something that they list. A conflict's line stands for those that
+    wait only for it."""
     listing = [head for head in heads if head.links]
-    broken = await broken_links(stores, (link for head in listing for link in head.links))
+    links = [link for head in listing for link in head.links]
+    broken = await broken_links(stores, links)
+    for link in await lost_links(stores, (link for link in links if link not in broken), ["open"]):
+        broken[link] = "rows"
     faults = {head.key: {broken[link] for link in head.links if link in broken} for head in listing}
     return {key: at_fault for key, at_fault in faults.items() if at_fault}

@@ -12,6 +12,7 @@ from siteswitch_lab.judge.checks import (
     fence,
     findings,
     freshness,
+    lost_keys,
     refusals,
     repair,
     reports,
@@ -28,7 +29,7 @@ def judge(record: Record) -> list[Verdict]:
     try:
         history, ledger = History(record), Ledger()
         promises = fence, switches, refusals, reports, findings, deletes, answers, freshness, effects, repair
-        for module in (*promises, carried, conflicts, status, adopted):
+        for module in (*promises, lost_keys, carried, conflicts, status, adopted):
             module.check(history, ledger)
     finally:
         gc.enable()

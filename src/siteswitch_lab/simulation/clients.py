@@ -10,6 +10,7 @@ from siteswitch.guard import Condition, Found, Guard, NotFound, OutcomeUnknown, 
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.versions import Version, show
 from siteswitch_lab.simulation.layout import MIXED, SITES, Layout, render
+from siteswitch_lab.simulation.servers import at_once
 from siteswitch_lab.simulation.world import Gone, World
 
 PAGES: list[Key] = [("page", f"p{number}") for number in range(12)]
@@ -71,6 +72,8 @@ class Read:
     """The read of the page whose link this read followed."""
     held: Version = 0
     """The key's head in the site's rows as the read began."""
+    set_aside: tuple[Version, ...] = ()
+    """The writes above that head that the site had recorded as lost by then."""
 
 
 @dataclass
@@ -132,6 +135,8 @@ class Clients:
         world = self._world
         head = world.storage.sites[site].shard(key).head(key)
         read = Read(key, site, world.loop.now, listed_by=listed_by, held=head.version if head else 0)
+        above = at_once(world.storage.sites[site].shard(key).losses_above([(key, read.held)]))
+        read.set_aside = tuple(loss.intent.version for loss in above)
         self.record.reads.append(read)
         name, told = self._dice.choice(world.named(site, "web")), ""
         try:

@@ -17,8 +17,9 @@ from siteswitch.runtime.batcher import batches
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.tasks import Signal, each, together
 from siteswitch.stores.cell import Cell
+from siteswitch.stores.lost_keys import lost_links
 from siteswitch.stores.sharded import Stores
-from siteswitch.stores.wholeness import unmet_links, verified
+from siteswitch.stores.wholeness import dead_links, unmet_links, verified
 
 _MOST_WAITING = 100_000
 _PAGE, _PAGES_AT_ONCE = 2_000, 3
@@ -41,7 +42,11 @@ async def with_whole_links(stores: Stores, listings: Sequence[Listing]) -> list[
             unsettled = {finding.key for finding in await stores.findings_of(keys, "open")}
             _, heads = await cell.rows.heads([key for key in keys if key not in unsettled])
             sound = {head.key: head.version for head in verified(heads.values(), marks)}
-            broken.update(await unmet_links(stores, (k for k in links if k.version > sound.get(k.key, 0))))
+            unmet = await unmet_links(stores, (k for k in links if k.version > sound.get(k.key, 0)))
+            # Either choice in the conflict over a key's creation mends the rows that list it, so they stay as they are.
+            dead = await dead_links(stores, list(unmet)) if unmet else set()
+            broken.update(unmet.keys() - await lost_links(stores, filter(dead.__contains__, unmet)))
+            broken.update(await lost_links(stores, (k for k in links if k.key in unsettled), ["open"]))
         except FAULTS:
             broken.update(links)
 

@@ -17,7 +17,7 @@ from siteswitch.protocol import lost_writes, repair
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.findings import OPEN, Ending, by_key, conflict_over, end, replayed
 from siteswitch.protocol.journal import Intent, Loss
-from siteswitch.protocol.keys import Key, Revision, Write
+from siteswitch.protocol.keys import Head, Key, Revision, Write
 from siteswitch.protocol.lost_writes import dossiers
 from siteswitch.protocol.operations import Failover
 from siteswitch.protocol.originals import is_original
@@ -33,6 +33,7 @@ from siteswitch.replication.bodies import body_size
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.window import each_by_size
 from siteswitch.site.acknowledgements import recalled, unacknowledged
+from siteswitch.stores.base import Rows
 
 Replay = Callable[[Plan], Awaitable[Ending | None]]
 """Returns None only if the sites that were asked have said that they lack the write's body. Any failure gives `OPEN` or
@@ -103,13 +104,23 @@ async def _gather(means: Means, keys: list[Key], losses: dict[Key, dict[Version,
     unrecorded = {line.operation for line in unended if line.is_loss and line.version not in losses[line.key]}
     voided = await _voided_among(means, unrecorded, voids) if voids and means.peer else set()
     known, with_peer = dossiers(lines), means.peer is not None
-    evidence = partial(
-        Evidence, state, ends=ends, voids=voids, voided_failovers=voided, unacknowledged=untold, parcels=parcels
-    )
+    lost = [losses[line.key][line.version].intent for line in unended if line.version in losses[line.key]]
+    resent = await _resent(rows, lost, heads) if means.give_up else {}
+    evidence = partial(Evidence, state, ends=ends, voids=voids, voided_failovers=voided, unacknowledged=untold)
+    evidence = partial(evidence, parcels=parcels, resent=resent)
     return {
         key: evidence(heads.get(key), known[key], losses[key], stranded.get(key, {}), with_peer, means.give_up)
         for key in keys
     }
+
+
+async def _resent(rows: Rows, lost: list[Intent], heads: dict[Key, Head]) -> dict[Version, Version]:
+    """A request is remembered for two hours. Its revision has it for as long as that is kept."""
+    passed = [put for put in lost if put.request and put.key in heads and put.version < heads[put.key].version]
+    made = await rows.remembered([put.request for put in passed if put.request]) if passed else {}
+    for key in {put.key: None for put in passed if put.request not in made}:
+        made |= {one.request: one.version for one in await rows.history(key, data=False) if one.request}
+    return {put.version: made[put.request] for put in passed if put.request and made.get(put.request, 0) > put.version}
 
 
 async def _unacknowledged_among(

@@ -2,8 +2,9 @@
 
 import math
 
+from siteswitch_lab.judge.checks.lost_keys import awaits_a_choice, listed_conflicts
 from siteswitch_lab.judge.history import History, KeyHistory
-from siteswitch_lab.judge.record import Call, Step, parse_version, show_version
+from siteswitch_lab.judge.record import Call, Key, Step, parse_version, show_version
 from siteswitch_lab.judge.verdicts import REPAIR, Ledger
 
 
@@ -14,6 +15,15 @@ def check(history: History, ledger: Ledger) -> None:
             ledger.note(REPAIR, "conflicts resolved", 1)
             if why := _wrong(history, key_history, step):
                 ledger.offend(REPAIR, key_history.key, f"`{step}` ended as {step.result.get('outcome')}, and {why}")
+
+
+def _left(history: History) -> dict[Key, set[int]]:
+    left = listed_conflicts(history)
+    for step in history.record.commands("conflicts"):
+        if step.args[0] == "resolve" and step.result.get("outcome") == "done":
+            for key in (key for key in left if list(key) == step.args[1:3]):
+                left[key].discard(parse_version(step.args[step.args.index("--version") + 1]))
+    return {key: versions for key, versions in left.items() if versions}
 
 
 def _shown(read: Call) -> tuple[int, int, int]:
@@ -39,6 +49,12 @@ def _wrong(history: History, key_history: KeyHistory, step: Step) -> str:
         allowed = {"done"}
     if outcome not in allowed:
         return f"should have been {' or '.join(sorted(allowed))}"
+    if before.status == 503 and outcome == "done":
+        if after.status == 503:
+            return "" if awaits_a_choice(history, key_history.key, _left(history)) else "the key is still unavailable"
+        if options["--keep"] == "current":
+            write = key_history.writes.get(after.write)
+            return "the key is the stranded write" if write and stranded in write.versions else ""
     if outcome == "refused" or options["--keep"] == "current":
         return "" if _shown(after) == _shown(before) else "the key changed"
     # A write that nobody saw under that version can only be told from those that were seen under others.

@@ -2,14 +2,15 @@
 
 import math
 
+from siteswitch_lab.judge.checks.lost_keys import awaits_a_choice, listed_conflicts
 from siteswitch_lab.judge.history import Failover, History, KeyHistory
 from siteswitch_lab.judge.record import Call, Key, epoch_of, parse_version, show_version
 from siteswitch_lab.judge.verdicts import REPAIR, Ledger
 
 
 def check(history: History, ledger: Ledger) -> None:
-    listings = [step for step in history.record.commands("conflicts") if step.args == ["list"]]
-    conflicts = {(c["kind"], c["key"]) for c in listings[-1].result.get("conflicts", ())} if listings else set()
+    versions = listed_conflicts(history)
+    conflicts = set(versions)
     if not any(step.role == "survey" and step.name == "closing" for step in history.record.steps):
         ledger.doubt(REPAIR, "the run ended before the last reads")
         return
@@ -17,7 +18,9 @@ def check(history: History, ledger: Ledger) -> None:
         last = {r.site: r for r in sorted(key_history.reads, key=lambda r: r.sent) if r.phase == "closing"}
         if len(last) == 2 and all(read.status > 0 for read in last.values()):
             ledger.evidence["keys compared at both sites"] += 1
-            if why := _disagreement(history, key_history, *last.values(), conflicts=conflicts):
+            if all(read.status == 503 for read in last.values()) and awaits_a_choice(history, key, versions):
+                ledger.note(REPAIR, "keys that wait for a conflict", 1)
+            elif why := _disagreement(history, key_history, *last.values(), conflicts=conflicts):
                 ledger.offend(REPAIR, key, why)
         elif key_history.writes:
             ledger.doubt(REPAIR, f"{key[1]} got no last answer from one of the sites")

@@ -1,0 +1,13 @@
+# A page was served while its file's newest write was lost
+
+**Found by** a review of the fix for K143.
+
+**How it showed.** The page answered 200 and its file 503. Or the page was served with another upload, while the version that it lists awaited a repair or a choice.
+
+**Cause.** A link was met by any whole version at or above its own, and held pages heard of no loss.
+
+**Fix.** Links ask [the rule for lost keys](../lost-keys.md), in reads, reports and repairs. Recording a loss posts a notice to the readers.
+
+**Cost.** Such pages answer 503, and the comparison of the stores adds them to the report. After another upload that lasts until the conflict is settled or the page is edited.
+
+**Test.** tests/simulation/test_withheld_keys.py.
