@@ -66,7 +66,8 @@ class Lorewiki(http.Front):
             status = 201 if receipt.created else 200
         headers = {"ETag": http.etag(receipt.version), "Lorewiki-Epoch": str(epoch_of(receipt.version))}
         marks = {"Lorewiki-Bare": receipt.bare, "Lorewiki-Carried": receipt.carried}
-        return web.Response(status=status, headers=headers | {name: "1" for name, holds in marks.items() if holds})
+        headers |= {name: "late" if receipt.late else "1" for name, holds in marks.items() if holds}
+        return web.Response(status=status, headers=headers)
 
     async def _receive_page(self, request: web.BaseRequest) -> tuple[bytes, Payload, list[str]]:
         edit = await http.gather(http.receive(request, parsing.MAX_EDIT_BYTES, self.guard))

@@ -11,6 +11,7 @@ from test_unseen_tries import west_unaware_of
 
 from siteswitch.operations import early_repair
 from siteswitch.protocol.operations import Failover, Reconcile, Rejoin
+from siteswitch.recovery.repair.early import ReadRepair
 from siteswitch.replication import rendering
 from siteswitch_lab.simulation.clients import PAGES
 from siteswitch_lab.simulation.layout import Layout
@@ -208,9 +209,13 @@ async def lose_an_edit_above_a_dangling_page(world, clients, faults, operator):
                 world.start("west-auditor-0")
                 await operator.order(Failover("west"))
                 await asyncio.sleep(3)
-                assert (await served(clients, PAGE), beneath_the_loss(world, "west", PAGE)) == ("unavailable", older)
+                assert await served(clients, PAGE) == "unavailable"
+                await asyncio.sleep(0.5)  # As long as a read would wait for a body that it can serve.
+                assert beneath_the_loss(world, "west", PAGE) == older
                 assert states(world) == {PAGE: "open"}
 
 
-def test_a_key_whose_newest_edit_is_lost_gets_back_the_body_of_the_one_before():
+@pytest.mark.parametrize("without", [(early_repair._CellRepair, "look"), (ReadRepair, "restore")], ids=["read", "pass"])
+def test_a_key_whose_newest_edit_is_lost_gets_back_the_body_of_the_one_before(without, monkeypatch):
+    monkeypatch.setattr(*without, lambda *_: asyncio.sleep(0, []))
     check(lose_an_edit_above_a_dangling_page)

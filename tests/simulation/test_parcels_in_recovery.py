@@ -4,7 +4,7 @@ import asyncio
 from functools import partial
 
 import pytest
-from steps import FILE, PAGE, beneath_the_loss
+from steps import FILE, PAGE, beneath_the_loss, until
 from test_carried import offences
 
 from siteswitch.auditor import auditor
@@ -12,8 +12,9 @@ from siteswitch.guard import Payload
 from siteswitch.journal.parcels import fetch_parcels
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.file_notes import FileChange
+from siteswitch.protocol.journal import Carriage
 from siteswitch.protocol.messages.parcels import FetchParcels, Keep
-from siteswitch.protocol.operations import Audit, Reconcile, Rejoin, Switch
+from siteswitch.protocol.operations import Audit, Failover, Reconcile, Rejoin, Resolve, Switch
 from siteswitch_lab.simulation import layout
 from siteswitch_lab.simulation.layout import ALL, Layout
 
@@ -82,7 +83,9 @@ async def lose_the_only_stored_body(scene):
         assert await scene.shown(site="east") == put.version
 
 
-def test_no_body_is_given_up_while_a_keeper_has_it():
+def test_no_body_is_given_up_while_a_keeper_has_it(monkeypatch):
+    """Though the scrubber has not put it back."""
+    monkeypatch.setattr("siteswitch.scrub.mend.put_back_carried", lambda *_: asyncio.sleep(0, set()))
     assert offences(lose_the_only_stored_body, DEFAULTS) == []
 
 
@@ -191,3 +194,62 @@ def test_puts_go_bare_until_the_other_site_has_held_the_key(monkeypatch):
 
     monkeypatch.setattr(auditor, "share_keys", only_after_the_give_up)
     assert offences(give_up_a_site_that_has_no_key, DEFAULTS) == []
+
+
+async def put_with_a_late_parcel(scene):
+    async def arrive_late(node, message, real):
+        await asyncio.sleep(3)
+        return await real()
+
+    assert (await scene.put()).carried
+    scene.intercept(Keep, arrive_late)
+    put = await scene.put()
+    assert (put.outcome, put.carried, put.bare) == ("acknowledged", False, True)
+
+
+def test_a_put_whose_parcel_is_late_says_that_it_is_bare():
+    assert offences(put_with_a_late_parcel, DEFAULTS) == []
+
+
+async def lose_the_site_that_made_a_repair(kept, scene):
+    async def refuse_parcels(node, message, real):
+        raise Unreachable
+
+    scene.stall()
+    scene.intercept(Keep, refuse_parcels)
+    lost = await scene.put(idempotent=True)
+    async with scene.failed_over():
+        await scene.put(FILE if kept else PAGE, "west")
+    await asyncio.sleep(8)
+    scene.stall()
+    assert (await scene.operator.order(Rejoin("east"))).outcome == "done"
+    if kept:
+        await scene.operator.order(Resolve(FILE, "stranded"))
+    [east], [west] = (site.rows for site in scene.world.storage.sites.values())
+    made = west.head(FILE).version
+    puts = (put for disk in scene.world.disks.values() for entry in disk.entries(0) for put in entry.records().intents)
+    assert {put.carriage for put in puts if put.version == made} == {Carriage.CARRIED}
+    async with scene.failed_over("west", "east"):
+        assert (await scene.clients.read(FILE, "east")).found.data == lost.change.data
+        assert east.tables.revisions[made] == west.tables.revisions[made]
+
+
+@pytest.mark.parametrize("kept", [False, True], ids=["a replay", "a choice"])
+def test_the_harnesss_own_puts_are_carried(kept):
+    assert offences(partial(lose_the_site_that_made_a_repair, kept), DEFAULTS) == []
+
+
+async def lose_a_body_that_only_the_keepers_have(wiped, scene):
+    blobs, scene.faults.loses_data = scene.world.storage.sites["east"].bodies["blobs"], True
+    with scene.faults.stopped("west"):
+        await scene.operator.order(Failover("east"))
+        put = await scene.put()
+        await asyncio.sleep(3)
+        blobs.wipe() if wiped else blobs.objects.clear()
+        await asyncio.sleep(0 if wiped else 60)
+        await until(lambda: (FILE, put.version) in blobs.objects)
+
+
+@pytest.mark.parametrize("wiped", [False], ids=["the scrubber"])
+def test_a_body_that_only_the_keepers_have_comes_back_unasked(wiped):
+    assert offences(partial(lose_a_body_that_only_the_keepers_have, wiped), DEFAULTS) == []

@@ -160,13 +160,16 @@ def test_a_put_stays_listed_if_its_outcome_was_or_may_have_been_with_the_witness
     assert offences(partial(put_the_old_site_back_to_before_an_answer, witness), Layout()) == []
 
 
-async def list_a_file_whose_put_stays_in_doubt(scene):
+async def list_a_file_whose_put_stays_in_doubt(early, scene):
     """The page's own lost edit becomes a conflict, beneath an edit that lists the file."""
     scene.stall()
     lost = await write(scene.clients, PAGE, **BARE)
-    async with power_cut_under_a_put(scene, "east", "witness", **BARE):
+    async with power_cut_under_a_put(scene, "east", "witness", **({} if early else BARE)):
         await scene.operator.order(ALONE)
         await write(scene.clients, PAGE, "west", links=(FILE,))
+    if early:  # With its parcel, it would become a conflict.
+        for disk in scene.world.disks.values():
+            disk.shelf.parcels.clear()
     await empty_the_witness(scene)
     await scene.operator.order(Rejoin("east"))
     assert states(scene) == {FILE: "open", PAGE: "conflict"}
@@ -174,8 +177,25 @@ async def list_a_file_whose_put_stays_in_doubt(scene):
     assert (await scene.clients.read(PAGE, "west")).found
 
 
-def test_a_put_that_stays_in_doubt_holds_up_no_conflict_of_a_page_that_lists_it():
-    assert offences(list_a_file_whose_put_stays_in_doubt) == []
+@pytest.mark.parametrize("early", [True, False], ids=["early", "bare"])
+def test_a_put_that_stays_in_doubt_holds_up_no_conflict_of_a_page_that_lists_it(early):
+    assert offences(partial(list_a_file_whose_put_stays_in_doubt, early)) == []
+
+
+async def list_a_file_whose_early_put_was_in_flight(scene):
+    scene.stall()
+    lost = await write(scene.clients, PAGE, **BARE)
+    async with power_cut_under_a_put(scene, "east", "witness"):
+        await scene.operator.order(ALONE)
+        await write(scene.clients, PAGE, "west", links=(FILE,))
+    assert (await scene.operator.order(Rejoin("east"))).outcome == "done"
+    assert states(scene) == {FILE: "conflict", PAGE: "conflict"}
+    assert (await scene.operator.order(Resolve(PAGE, "stranded", lost))).outcome == "done"
+    assert (await scene.clients.read(PAGE, "west")).found
+
+
+def test_an_early_put_in_flight_holds_up_no_conflict_of_a_page_that_lists_it():
+    assert offences(list_a_file_whose_early_put_was_in_flight) == []
 
 
 async def rejoin_with_too_little_evidence(early, scene):

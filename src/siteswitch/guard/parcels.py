@@ -33,7 +33,8 @@ class Packer:
 
     async def wish(self, put: Write, state: State | None) -> Carriage:
         """The scribe may grant less."""
-        revision = put.revision
+        if (revision := put.revision).deleted or revision.key[0] not in self._site.config.kinds:
+            return Carriage.BARE
         times = _RENDERED_TIMES if self._site.config.kinds[revision.key[0]].render else 1
         small = max(len(revision.data), body_size(revision) / times, 1) <= self._most_bytes
         shard = self._site.stores.shard_index(revision.key)
@@ -48,6 +49,7 @@ class Packer:
             version=version,
             conditional=bool(put.condition or put.basis),
             request=put.request,
+            origin=put.origin,
             basis=put.basis,
         )
         key = self._keys[self._site.stores.shard_index(revision.key)]

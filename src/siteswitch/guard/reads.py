@@ -195,6 +195,7 @@ class Reader:
         if pointer.lost:
             if holder.judge(head.key, pointer.lost) == "deleted":
                 raise NotFound(NO_SUCH_KEY)
+            self._misses.ask(head, holder.state)  # A give-up falls back on its body, which the old site may yet give.
             raise Missing(LOST)
         verdict = holder.judge(head.key, head.version)
         if head.deleted and verdict == "live":

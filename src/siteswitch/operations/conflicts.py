@@ -231,7 +231,7 @@ async def _keep_stranded(site: Site, order: operations.Resolve) -> Version:
             elif not order.dry_run:
                 # It is a new write, so it lists keys as they are now. The versions that it saw may be given up.
                 write = await over(site.stores, head, Write(await dated_anew(site.stores, revision), request=request))
-                await writer.write(write, body, [link.key for link in revision.links])
+                await writer.write(write, body, [link.key for link in revision.links], carry=True)
     except GuardError as error:
         outcome: operations.Outcome = "unknown" if isinstance(error, OutcomeUnknown) else "refused"
         advice = _MAKE_IT_FIT if is_row(key) and isinstance(error, ConditionFailed) else "Run the same command again."

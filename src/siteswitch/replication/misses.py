@@ -32,22 +32,28 @@ class Misses:
 
     async def fetch(self, head: Head, state: State | None) -> bool:
         """Whether the body is back. It waits only briefly, and not at all once the other site is given up."""
+        if not (state and (asked := self.ask(head, state))):
+            return False
+        asked_at, answer = asked
+        if wait_s := _WAIT_S.get(state.sites[self._site.peer_name].standing):
+            await asyncio.wait([answer], timeout=max(asked_at + wait_s - clock.now(), 0))
+        return answer.done() and not answer.cancelled() and not answer.exception() and answer.result()
+
+    def ask(self, head: Head, state: State | None) -> tuple[float, asyncio.Future[bool]] | None:
+        """When the auditor was asked, and its answer."""
         site, now = self._site, clock.now()
         if not (state and head.body):
-            return False
+            return None
         mark = state.sites[site.name].marks.get(head.body.store, 0)
         if state.writer != site.name and ORIGIN <= mark < head.version:
-            return False  # It is on its way.
+            return None  # It is on its way.
         while self._asked and now - self._asked[oldest := next(iter(self._asked))][0] > _AGAIN_S:
             del self._asked[oldest]
         if head.key not in self._asked:
             if len(self._asked) >= _MOST_KEYS:
-                return False
+                return None
             self._asked[head.key] = now, self._calls[site.stores.shard_index(head.key)].submit(head.key)
-        asked_at, answer = self._asked[head.key]
-        if wait_s := _WAIT_S.get(state.sites[site.peer_name].standing):
-            await asyncio.wait([answer], timeout=max(asked_at + wait_s - now, 0))
-        return answer.done() and not answer.cancelled() and not answer.exception() and answer.result()
+        return self._asked[head.key]
 
     async def _ask(self, cell: int, keys: list[Key]) -> list[bool]:
         try:

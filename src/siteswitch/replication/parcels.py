@@ -12,13 +12,13 @@ from siteswitch.payload import Payload
 from siteswitch.protocol.basis import tombstone_of
 from siteswitch.protocol.early import Known, Rulings, may_apply, rule_on
 from siteswitch.protocol.journal import Carriage, Fate, Intent, Loss, State
-from siteswitch.protocol.keys import Key, Revision
+from siteswitch.protocol.keys import Head, Key, Revision
 from siteswitch.protocol.messages.keepers import Peek
 from siteswitch.protocol.messages.transfers import Absent, Copied, Part, Wanted
 from siteswitch.protocol.salvage import as_salvaged
 from siteswitch.protocol.versions import Version
 from siteswitch.replication.bodies import body_size
-from siteswitch.replication.restore import copy_bodies
+from siteswitch.replication.restore import copy_back, copy_bodies
 from siteswitch.replication.transfer import copy
 from siteswitch.runtime import sealing
 from siteswitch.runtime.batcher import runs_of
@@ -105,6 +105,15 @@ async def carried_bodies(site: Site, cell: Cell, puts: list[Intent]) -> list[Pay
     """The body of each whose parcel a keeper still has."""
     found, _ = await _unpack(site, cell, site.journal.state, puts)
     return [Payload(found[put.version].body) if put.version in found else None for put in puts]
+
+
+async def put_back_carried(site: Site, cell: Cell, flawed: Iterable[Head]) -> set[Version]:
+    """Returns the versions whose bodies are back."""
+    erased, back = min((tip.delivered_through for tip in site.journal.tips.values()), default=0), set[Version]()
+    for run in runs_of((h for h in flawed if h.version > erased), lambda h: _ROW_BYTES + body_size(h), _RUN_BYTES):
+        found, _ = await _unpack(site, cell, site.journal.state, [Intent(h.key, h.version, body=h.body) for h in run])
+        back |= await copy_back(_Unpacked(found), site.stores, cell, [head for head in run if head.version in found])
+    return back
 
 
 async def keep_stranded(site: Site, cell: Cell, lost: Iterable[Intent]) -> set[Version]:

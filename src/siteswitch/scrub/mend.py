@@ -1,16 +1,18 @@
-"""Fetches damaged bodies from the other site, and reports each as restored or as still dangling."""
+"""Fetches damaged bodies from the other site or the keepers, and reports each as restored or as still dangling."""
 
 import logging
 from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import aclosing
 from dataclasses import dataclass
 
+from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.cases import Finding, FindingState
 from siteswitch.protocol.findings import Ending, end
 from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Body, Head
 from siteswitch.protocol.versions import Version
 from siteswitch.replication.evict import evict_if_possible
+from siteswitch.replication.parcels import carries, put_back_carried
 from siteswitch.replication.restore import copy_back
 from siteswitch.replication.source import peer_source
 from siteswitch.replication.tombstones import undeleted
@@ -70,6 +72,12 @@ async def mend(job: Job, damage: Damage) -> Mended:
     if job.acting and can_fetch(job):
         source = peer_source(job.site, job.cell)
         copied = await copy_back(source, job.site.stores, job.cell, heads, on_failure=on_failure)
+    if job.acting and carries(job.site):
+        lacking = [head for head in heads if head.version not in copied]
+        try:
+            copied |= await put_back_carried(job.site, job.cell, lacking)
+        except Unreachable:
+            log.warning("the keepers did not say whether they have the parcels of %d bodies", len(lacking))
     # Only if the new copy can be read was the fault in the old one.
     again = await read(job, [head for head in damage.unreadable if head.version in copied])
     copied.difference_update(head.version for head in again.gone + again.unreadable)

@@ -116,7 +116,8 @@ class Client:
             url = self._url(call) if self._target.balancers or str(url.origin()) in self._target.absent else url
             call.redirects += 1
         if call.acknowledged and (epoch := answer.get("Lorewiki-Epoch", "")).isdecimal():
-            call.epoch, call.bare, call.carried = int(epoch), "Lorewiki-Bare" in answer, "Lorewiki-Carried" in answer
+            call.epoch, call.carried = int(epoch), "Lorewiki-Carried" in answer
+            call.bare = answer.get("Lorewiki-Bare") == "1"
         elif call.acknowledged:
             call.flaw = "an acknowledgement with no Lorewiki-Epoch"
 

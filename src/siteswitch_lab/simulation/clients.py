@@ -57,6 +57,7 @@ class Attempt:
     outcome: Literal["acknowledged", "refused", "unknown"] = "unknown"
     version: Version = 0
     carried: bool = False
+    bare: bool = False
     refusal: type[Refused] | None = None
 
 
@@ -117,7 +118,7 @@ class Clients:
                 raise Refused("not connected")
             receipt = await world.ask(name, self._send(world.services[name], change), _PATIENCE_SECONDS)
             attempt.outcome, attempt.version, told = "acknowledged", receipt.version, show(receipt.version)
-            attempt.carried = receipt.carried
+            attempt.carried, attempt.bare = receipt.carried, receipt.bare
             world.note_write(receipt.version)
             self._writer, self._seen[change.key] = site, receipt.version
         except Refused as refusal:

@@ -54,7 +54,8 @@ async def over(stores: Stores, head: Head | None, write: Write) -> Write:
     """
     basis = head.version if head else UNCONFIRMED
     lost = await stores.shard(write.revision.key).losses_above([(write.revision.key, basis)])
-    unmoved = Condition(one_of=(basis,)) if head else None  # The head itself may be lost meanwhile.
+    # The head itself may be lost meanwhile.
+    unmoved = None if not head else Condition(exists=False) if head.deleted else Condition(one_of=(basis,))
     return structs.replace(write, condition=unmoved, basis=basis, waived=tuple(loss.intent.version for loss in lost))
 
 
@@ -101,7 +102,7 @@ class Means:
     async def write(self, write: Write, body: Payload | None, links: Sequence[Key] = ()) -> Receipt | None:
         """None if it should be tried again later."""
         try:
-            receipt = await self.writer.write(write, body, links)
+            receipt = await self.writer.write(write, body, links, carry=True)
         except Overtaken as error:
             raise ConditionFailed from error
         except (ConditionFailed, WrongSite):
