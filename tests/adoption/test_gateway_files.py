@@ -25,7 +25,8 @@ from botocore import auth, awsrequest, credentials
 from botocore.config import Config
 from botocore.exceptions import ClientError, IncompleteReadError, ResponseStreamingError
 
-from siteswitch.protocol.objects import BLOCK_BYTES
+from siteswitch.payload import Payload
+from siteswitch.protocol.objects import BLOCK_BYTES, Description
 from siteswitch_lab import configs, gateways
 from siteswitch_lab.binaries import program
 from siteswitch_lab.waiting import wait_for
@@ -393,8 +394,15 @@ def test_some_order_explains_the_answers_to_clients_that_race_and_resend(app, me
     assert has_an_order(calls), "\n".join(map(str, sorted(calls, key=lambda call: call.start)))
 
 
-@pytest.mark.long
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/stalled-put-keeps-its-date.md")
+async def test_a_put_is_dated_no_earlier_than_a_file_from_a_fast_clock(app, media):
+    body, ahead = Payload(b"early"), int(time.time()) + 3600
+    async with app.guard("east") as opened:
+        await opened.put("media", "ahead", data=Description(body.digest, '"1"', ahead).data(), body=body)
+    media.put_object("ahead", Body=b"later")
+    assert media.head_object("ahead")["LastModified"].timestamp() >= ahead
+    assert media.read("ahead") == b"later"
+
+
 def test_a_put_that_waited_for_the_store_gets_no_older_date(app, media):
     def put(name, body):
         media.put_object(name, Body=body)

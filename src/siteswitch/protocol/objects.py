@@ -5,6 +5,7 @@ from contextlib import suppress
 import msgspec
 from msgspec import Struct
 
+from siteswitch.protocol.keys import Revision
 from siteswitch.protocol.originals import Original, original_of
 
 BLOCK_BYTES = 1 << 20
@@ -43,3 +44,7 @@ def recorded(data: bytes | Original, digest: bytes) -> Description | None:
 def described(data: bytes | Original, digest: bytes) -> Description:
     """Clients take an ETag with a dash for that of an upload in parts, and so do not compare it with an MD5."""
     return recorded(data, digest) or Description(digest, f'"{digest[:16].hex()}-1"')
+
+
+def date_of(revision: Revision | None) -> int:
+    return described(revision.data, revision.body.digest).modified if revision and revision.body else 0

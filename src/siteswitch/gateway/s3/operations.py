@@ -162,7 +162,13 @@ class Operations:
         condition: Condition | None,
     ) -> Version:
         receipt = await self._guard.put(
-            *key, data=description.data(), body=body, condition=condition, idempotency_key=once, first_try=first_try
+            *key,
+            data=description.data(),
+            body=body,
+            condition=condition,
+            idempotency_key=once,
+            first_try=first_try,
+            dated=True,
         )
         return receipt.version
 
