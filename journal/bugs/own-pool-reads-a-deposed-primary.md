@@ -6,8 +6,10 @@
 
 **Cause.** `expect_read` checked the site's primary, and knew nothing of the connection that was then used.
 
-**Fix.** It takes that connection, and closes it if it leads to another server. **A program that passes none is as exposed as before.**
+**Fix.** It takes that connection, and closes it if it leads to another server. So does a `transaction` block. Given none, it shuts down all of its process's connections to the old primary's address, once it finds a new timeline. Requiring the connection would have broken every older program, and refusing reads until the old server is known to be gone would have stopped them for as long as a machine stays dead.
 
-**Cost.** One query for each check.
+**Still open,** for a program that passes no connection: one that leads through a separate pooler, or that is opened to the deposed primary after that moment.
 
-**Test.** See `test_a_read_check_gives_up_a_connection_to_another_server`, in tests/adoption/test_ways_in.py.
+**Cost.** One query for each check and each block. Behind one address, a takeover also ends the connections that the process has made since, once.
+
+**Test.** See `test_a_read_check_gives_up_a_connection_to_another_server`, in tests/adoption/test_ways_in.py, and tests/stores/test_deposed.py.

@@ -6,8 +6,10 @@
 
 **Cause.** With no auditor answering, the standby read the other site's database directly, and believed an absence.
 
-**Fix.** Before it records a loss, it compares the floor that came with the answer to the journal's, and looks for a new primary if that is behind. A floor of 0 is still believed, or two restored databases would wait for each other. Other direct reads of the other site are not yet checked.
+**Fix.** Before it records a loss, it compares the floor that came with the answer to the journal's, and looks for a new primary if that is behind. A floor of 0 is still believed, or two restored databases would wait for each other.
+
+Dozens of other calls read the other site's database directly, and several act on an absence: the repair, the scrubber's removal of strays, the release of losses and the rejoin. So the adapter now holds each such connection against each incarnation that the journal announces. It refuses a server that is still admitted in an earlier one.
 
 **Cost.** The standby's rows wait until it has found the new primary.
 
-**Test.** See the test of a deposed primary, in tests/simulation/test_acknowledgements.py.
+**Test.** See the test of a deposed primary, in tests/simulation/test_acknowledgements.py, and tests/stores/test_deposed.py.

@@ -14,6 +14,7 @@ from siteswitch.gateway.guarded import Guarded
 from siteswitch.gateway.listener import Listener
 from siteswitch.gateway.sql.channel import outside
 from siteswitch.guard import Unavailable
+from siteswitch.stores.base import SERVER_SQL
 from siteswitch_lab.binaries import program
 from siteswitch_lab.servers.postgres import unprivileged
 
@@ -79,9 +80,8 @@ def server_lab(tmp_path_factory):
 class Referee:
     """Stands for the guard, whose own part is tested on a lab."""
 
-    server = "the first primary"
-
-    def __init__(self):
+    def __init__(self, server):
+        self.server = server
         self.has_lease, self.commits = True, 0
         self.transactions = self
         self.before_commit = self.after_commit = self.await_seen = lambda: asyncio.sleep(0)
@@ -112,10 +112,12 @@ class Refereed(Guarded):
 
 @pytest.fixture
 async def open_gateway(server_lab):
+    with psycopg.connect(server_lab.url) as admin:
+        [server] = admin.execute(f"SELECT {SERVER_SQL}").fetchone()
     async with contextlib.AsyncExitStack() as stack:
 
         def open_one(tls=None, primary=server_lab):
-            referee, listening = Referee(), socket.create_server(("127.0.0.1", 0))
+            referee, listening = Referee(server), socket.create_server(("127.0.0.1", 0))
             referee.listener = Listener(listening, tls, lambda *ends: Refereed(referee, primary, *ends))
             referee.port = listening.getsockname()[1]
             referee.url = f"postgresql://app:secret@127.0.0.1:{referee.port}/postgres"

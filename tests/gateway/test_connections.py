@@ -264,6 +264,12 @@ async def test_a_session_ends_once_another_server_answers_at_its_address(gateway
         assert errors(await raw.until()) == ["FATAL 57P03"]
 
 
+async def test_a_login_that_reaches_another_server_than_the_guard_s_is_refused(gateway, monkeypatch):
+    monkeypatch.setattr(gateway, "server", "its successor")
+    with pytest.raises(psycopg.OperationalError, match="has a new primary"):
+        await psycopg.AsyncConnection.connect(gateway.url)
+
+
 async def test_a_statement_does_not_wait_for_a_deposed_primary(gateway, monkeypatch):
     async with await psycopg.AsyncConnection.connect(gateway.url, autocommit=True) as connection:
         begun = asyncio.Event()

@@ -17,7 +17,7 @@ from siteswitch.guard.parcels import Packer
 from siteswitch.protocol.file_notes import FileChange
 from siteswitch.protocol.journal import Carriage, Fate, Intent
 from siteswitch.protocol.keys import Condition
-from siteswitch.protocol.operations import Failover, Reconcile, Rejoin
+from siteswitch.protocol.operations import Failover, Reconcile, Rejoin, Switch
 from siteswitch.replication import rows
 from siteswitch.runtime import clock
 from siteswitch.stores.base import Floors
@@ -178,6 +178,27 @@ async def write_as_a_cut_off_writer_is_replaced(how, world, clients, faults, ope
 @pytest.mark.parametrize("how", ["put", "transaction"])
 def test_no_write_is_acknowledged_while_the_old_writer_answers_marked_reads(how):
     assert holds(partial(write_as_a_cut_off_writer_is_replaced, how), Layout())
+
+
+async def write_after_a_switch_that_a_process_missed(world, clients, faults, operator):
+    def is_writable():
+        with mock.patch.object(world.loop, "current", world.process(WEB)):  # By that process's own clock.
+            return world.services[WEB].writable()
+
+    await asyncio.sleep(4)
+    switching = asyncio.create_task(operator.order(Switch("west")))
+    world.loop.pause(world.process(WEB))
+    await until(lambda: world.state().writer == "west")
+    assert is_writable()
+    await write(clients, PAGE, "west")
+    claims_to_write = is_writable()
+    world.loop.resume(world.process(WEB))
+    assert (await switching).outcome == "done"
+    return not claims_to_write
+
+
+def test_nor_is_one_acknowledged_after_a_switch():
+    assert holds(write_after_a_switch_that_a_process_missed, Layout())
 
 
 async def resend_a_put_that_was_built_on(world, clients, faults, operator):

@@ -19,6 +19,7 @@ _TOKEN = re.compile(
 )
 _CONTROL = re.compile(r"\s*(SAVEPOINT|RELEASE|ROLLBACK|SET)\b", re.IGNORECASE)
 _WRITE = re.compile(r"(?:\s|--[^\n]*|/\*.*?\*/)*+(INSERT|UPDATE|DELETE|MERGE|WITH)\b", re.IGNORECASE | re.DOTALL)
+_CALL = re.compile(r'\s*(?:CALL|SELECT(?:\s+\*\s+FROM)?)\s+(?!pg_)[\w."]+\s*\((?!.* FROM ")', re.IGNORECASE | re.DOTALL)
 _WORDS = frozenset(
     [
         "SELECT",
@@ -94,6 +95,11 @@ def is_control(sql: str) -> bool:
 def is_write(sql: str) -> bool:
     """One of its statements is. Those between dollar signs may be a procedure's, which no transaction can hold."""
     return bool(_WRITE.match(sql)) or ("$" not in sql and any(map(_WRITE.match, _statements(sql))))
+
+
+def is_call(sql: str) -> bool:
+    """It calls a function or a procedure, and is no query of the ORM's."""
+    return bool(_CALL.match(sql))
 
 
 def is_plain(sql: str) -> bool:

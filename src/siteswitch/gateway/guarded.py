@@ -28,7 +28,7 @@ class Guarded:
         self._guard, self._primary, self._listener, self._server = guard, primary, listener, server
         self._url = primary.url
         self._checked = ""
-        """The server that the guard had just checked when this session connected. Its login checks it again."""
+        """This session's server. Until it has logged in, that is taken to be the one that the guard had checked."""
         self.database, self.encrypted = database.name_in(primary.url), listener.tls is not None
 
     async def connect(self) -> None:
@@ -40,6 +40,9 @@ class Guarded:
         except OSError as error:
             log.warning("cannot connect to %s: %r", self._primary.name, error)
             raise Unavailable("This site's database does not answer.") from error
+
+    def note_server(self, server: str) -> None:
+        self._checked = self._checked and server
 
     async def cancel(self, packet: bytes) -> None:
         """A client may wait for the server to hang up, so that the cancel cannot hit its next statement."""

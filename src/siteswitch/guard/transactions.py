@@ -106,9 +106,13 @@ def blocking(steps: Coroutine[Any, Any, R]) -> R:
     raise TypeError("The blocking guard needs a blocking connection.")
 
 
+async def server_of(connection: Any) -> str:
+    return str((await query(connection, f"SELECT {SERVER_SQL}"))[0][0])
+
+
 async def expect_server(connection: Any, checked: str) -> None:
     """A deposed primary still answers. Its connection is closed, so that no pool keeps it."""
-    if (await query(connection, f"SELECT {SERVER_SQL}"))[0][0] != checked:
+    if await server_of(connection) != checked:
         _break_off(connection)
         raise Unavailable("This connection does not lead to this site's primary. Connect again.")
 

@@ -9,6 +9,8 @@ from typing import cast
 import msgspec
 from msgspec.structs import replace
 
+from siteswitch.network.calls import Unreachable
+from siteswitch.protocol.journal import Incarnation
 from siteswitch.protocol.messages.keepers import Peek, Tip
 from siteswitch.protocol.naming import shard_name
 from siteswitch.protocol.owners import History, Owner, histories, led_to, mismatch, root, with_history
@@ -37,9 +39,17 @@ def expect_owners(site: Site, of: str, stores: Stores) -> None:
     async def expected(owner: Owner) -> Owner:
         return replace(owner, deployment=named.value or await named.get(_ASK_S, 0, _NAMING_S + _ASK_S) or "")
 
+    def announced(shard: int) -> Incarnation | None:
+        try:
+            return site.journal.state.sites[of].incarnations.get(shard)
+        except Unreachable:
+            return None
+
     for cell in stores.cells:  # The findings are in the same database.
         if (rows := _as_owned(cell.rows)) and (findings := _as_owned(cell.findings)):
             rows.ownership.others.append(findings.ownership)
+            if of != site.name:  # A site must reach any incarnation of its own, to check it and announce it.
+                rows.ownership.announced = findings.ownership.announced = partial(announced, cell.index)
     for store, owner in _owned(site, of, stores):
         store.ownership.expect(partial(expected, owner))
 

@@ -7,6 +7,7 @@ from typing import Protocol
 import msgspec
 from msgspec.structs import replace
 
+from siteswitch.protocol.journal import Incarnation
 from siteswitch.protocol.owners import Owner, is_given_up, mismatch
 from siteswitch.runtime import clock
 from siteswitch.stores.base import NotSent
@@ -28,6 +29,8 @@ class Ownership:
         self.others: list[Ownership] = []
         """Those of other ways to the same store, such as its replica, which can be wrong by themselves."""
         self._expected: Callable[[], Awaitable[Owner]] | None = None
+        self.announced: Callable[[], Incarnation | None] = lambda: None
+        """Of the other site's database, the latest incarnation that the journal is known to have."""
         self._due_at = -math.inf
         self.recorded: Owner | None = None
         """What the store said when it was last vetted."""

@@ -18,6 +18,9 @@ class Host(Protocol):
     async def connect(self) -> None:
         """To the server. Raises `Unavailable`."""
 
+    def note_server(self, server: str) -> None:
+        """The one that has answered, as `SERVER_SQL` names it. One address can lead to several."""
+
     async def cancel(self, packet: bytes) -> None:
         """Pass a client's request on, unless the session that it names is committing."""
 

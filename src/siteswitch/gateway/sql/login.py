@@ -7,7 +7,9 @@ from siteswitch.gateway.sql import wire
 from siteswitch.gateway.sql.channel import Channel, outside
 from siteswitch.gateway.sql.host import Host
 from siteswitch.gateway.sql.inbox import LOGGING_IN
+from siteswitch.gateway.sql.transaction import Transaction
 from siteswitch.gateway.sql.wire import Fatal
+from siteswitch.guard.transactions import server_of
 
 CANCEL_CODE = struct.pack("!hh", 1234, 5678)
 _ACCEPTED, _CLEARTEXT, _MD5, _SASL, _SASL_CONTINUE, _SASL_FINAL = 0, 3, 5, 10, 11, 12
@@ -32,6 +34,7 @@ async def log_in(channel: Channel, host: Host) -> bytes:
         backend.to_client.append(reply)
     if backend.settings.get(b"in_hot_standby") != b"off":
         raise Fatal("57P03", "This site's database is changing its primary.")
+    host.note_server(await server_of(Transaction(channel)))
     await outside(host.expect_read)  # The server may have been restored since the last check.
     return key
 

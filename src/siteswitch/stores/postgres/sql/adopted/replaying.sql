@@ -133,4 +133,5 @@ BEGIN
             RAISE 'rows of % still refer to the deleted row, by %. Delete or change them, or insert the row anew', f.child, f.name;
         END IF;
     END LOOP;
+    PERFORM outdate_caches();
 END $$;

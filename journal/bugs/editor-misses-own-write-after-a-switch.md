@@ -1,0 +1,13 @@
+# Just after a switch, a client did not see its own write
+
+**Found by** an independent check of takeovers and moves, on a lab.
+
+**How it showed.** A web process of the old writer stalled across a switch. A put at the new writer got 201, and that process then answered a read that was marked for the writer with 404.
+
+**Cause.** [The wait for the old writer's readers](editor-misses-own-write-after-a-failover.md) followed only a failover. A switch also ends within a lease.
+
+**Fix.** It follows every move.
+
+**Cost.** Each process's first write after a switch takes one more round trip, or up to 3 s beside a frozen process.
+
+**Test.** See `test_nor_is_one_acknowledged_after_a_switch`, in tests/simulation/test_acknowledgements.py.
