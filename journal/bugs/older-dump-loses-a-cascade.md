@@ -8,6 +8,6 @@
 
 **Fix.** A table's description lists its rules and the tables that cascade to it. A new cascade is noted like a rewrite. While a table is dropped, those that cascade to it take no deletes, and while one is remade, nothing commits. Only a rule that has gone is laid to `pg_restore`.
 
-**Cost.** Four more looks at the catalog for each table that a transaction writes, not measured. A restore to before any other constraint is still served without it. An update can still miss its cascade to a dropped table: refusing every write, as we first did, stopped plain inserts after a migration.
+**Cost.** Four more looks at the catalog for each table that a transaction writes, not measured. Other constraints, and updates, were [covered later](restore-undoes-a-constraint.md). Refusing every write beside a dropped table, as we first did, stopped plain inserts after a migration.
 
 **Test.** Four tests in tests/adoption/test_dumps.py, from `test_a_table_that_is_made_anew_takes_no_commit` on.

@@ -6,7 +6,7 @@
 
 **Cause.** The dropped foreign keys were taken for a migration.
 
-**Fix.** Nothing commits or is served while an event trigger of ours is missing: a restore drops those first, and makes them last. That evidence outlasts a restore that breaks off, which its connection does not. For a dump without them, a connected `pg_restore` and a changed table count together. Such a restore that breaks off before it drops a table still passes for a migration.
+**Fix.** Nothing commits or is served while an event trigger of ours is missing: a restore drops those first, and makes them last. That evidence outlasts a restore that breaks off, which its connection does not. For a dump without them, they [record what it drops](restore-undoes-a-constraint.md).
 
 **Cost.** Two looks at the catalogs and the sessions for each commit, not measured.
 

@@ -142,16 +142,51 @@ async def test_a_dump_from_before_a_cascade_was_added_takes_no_delete(app):
 
 
 async def test_a_migration_beside_a_restore_of_another_table_stops_no_commit(app):
-    await app.everywhere("ALTER TABLE tree ADD COLUMN label text")
     async with app.connect() as restoring:
         await restoring.execute("SET application_name = pg_restore")
-        await app.write("INSERT INTO tree VALUES (3)")
+        await app.everywhere("ALTER TABLE tree ADD COLUMN label text, DROP CONSTRAINT tree_parent_fkey")
+        await app.write("INSERT INTO tree VALUES (3, 3)")
     app.must("adopt")
+
+
+@pytest.mark.parametrize("rule", ["ADD CONSTRAINT positive CHECK (id > 0)", "ALTER parent SET NOT NULL"])
+async def test_a_dump_from_before_a_constraint_takes_no_row_that_breaks_it(app, rule):
+    async def is_refused_for_the_change():
+        with pytest.raises(guard.Unavailable):
+            async with app.connect() as connection, opened.transaction(connection):
+                await connection.execute("INSERT INTO tree VALUES " + ("(-1, 3)" if "CHECK" in rule else "(4, NULL)"))
+        with pytest.raises(guard.Unavailable) as raised:
+            await opened.expect_read()
+        return "before a change to tree" in str(raised.value)
+
+    async def adopted():
+        return app.adopt()["outcome"] == "done"
+
+    dump = await asyncio.to_thread(run, app, app.writer, "pg_dump", "-Fc")
+    await app.everywhere(f"ALTER TABLE tree {rule}")
+    await app.write(f"UPDATE tree SET label = '{rule}'")
+    await app.agree("tree")
+    async with app.guard() as opened:
+        await restore(app, app.writer, dump)
+        await app.until(is_refused_for_the_change, 60)
+    await app.sql(app.writer, f"ALTER TABLE tree {rule}")
+    await app.until(adopted, 180)
+    assert await app.agree("tree") == [f'(3,3,"{rule}")']
+
+
+async def test_a_restore_that_breaks_off_after_its_first_constraint_is_not_taken_for_a_migration(app):
+    async with app.guard() as opened, app.connect() as connection:
+        await app.sql(app.writer, "SET application_name = pg_restore; ALTER TABLE ONLY tree DROP CONSTRAINT positive")
+        with pytest.raises(guard.Unavailable):
+            async with opened.transaction(connection):
+                await connection.execute("INSERT INTO tree VALUES (-1, 3)")
+    await app.sql(app.writer, "ALTER TABLE tree ADD CONSTRAINT positive CHECK (id > 0)")
+    await app.write("INSERT INTO tree VALUES (4, 3)")
     app.must("adopt", "--remove", "tree")
 
 
 async def test_a_dump_from_before_a_table_was_made_is_restored_by_the_runbook_s_steps(app):
-    later = "CREATE TABLE later (name text PRIMARY KEY REFERENCES items ON DELETE CASCADE)"
+    later = "CREATE TABLE later (name text PRIMARY KEY REFERENCES items ON DELETE CASCADE ON UPDATE CASCADE)"
     dump = await asyncio.to_thread(run, app, app.writer, "pg_dump", "-Fc")
     await app.everywhere(later)
     app.configure('\n[adopt]\ntables = ["items", "later"]\n')
@@ -161,9 +196,10 @@ async def test_a_dump_from_before_a_table_was_made_is_restored_by_the_runbook_s_
 
     await app.sql(app.writer, "DROP TABLE later")
     async with app.guard() as opened, app.connect() as connection:
-        with pytest.raises(guard.Unavailable, match="later has been dropped"):
-            async with opened.transaction(connection):
-                await connection.execute("DELETE FROM items WHERE name = 'kept'")
+        for change in ("DELETE FROM items", "UPDATE items SET name = 'renamed'"):
+            with pytest.raises(guard.Unavailable, match="later has been dropped"):
+                async with opened.transaction(connection):
+                    await connection.execute(f"{change} WHERE name = 'kept'")
         async with opened.transaction(connection):
             await connection.execute("INSERT INTO items VALUES ('beside')")
     await restore(app, app.writer, dump)
@@ -306,7 +342,6 @@ async def test_a_restore_loses_no_conversion_that_no_write_has_followed(app):
     assert (await app.agree("kept"), await app.agree("twice")) == (["(1,10)", "(2,20)"], ["(1,700)"])
 
 
-@pytest.mark.xfail(raises=subprocess.CalledProcessError, strict=False, reason="journal/bugs/restore-races-auditors.md")
 async def test_a_restore_beside_the_auditors_needs_only_one_try(app):
     await app.everywhere("CREATE TABLE once (id serial PRIMARY KEY)")
     app.configure('\n[adopt]\ntables = ["once"]\n')

@@ -24,7 +24,7 @@ BEGIN
     WHERE pid = pg_backend_pid() AND mode IN ('RowExclusiveLock', 'AccessExclusiveLock') AND relkind = 'r'
       AND relnamespace::regnamespace::text !~ '^(pg_|siteswitch($|_))'
       AND NOT EXISTS (SELECT FROM adopted a WHERE a.relation = c.oid AND enforced)
-    ON CONFLICT DO NOTHING;
+    ON CONFLICT (relation) DO NOTHING;
 END $$;
 
 -- For the event trigger. A head knows columns only by name, and has no value that a new column's default gave each row.
@@ -42,7 +42,7 @@ BEGIN
         JOIN pg_attribute ON (attrelid, attnum) = (of, number) LEFT JOIN pg_attrdef ON (adrelid, adnum) = (of, number)
         WHERE (was.name IS DISTINCT FROM now.name OR was.place LIKE '%s') AND attgenerated = '' ORDER BY number
     LOOP
-        INSERT INTO drafted VALUES (of) ON CONFLICT DO NOTHING;
+        INSERT INTO drafted VALUES (of) ON CONFLICT (relation) DO NOTHING;
         IF c.old_name = c.new_name THEN  -- It was generated, so no head has its values.
             UPDATE drafted SET ambiguous = true WHERE relation = of;
         ELSIF c.old_name IS NOT NULL THEN
@@ -78,14 +78,14 @@ BEGIN
         IF d.relation::oid = ANY (unadopted) THEN
             has_rows := holds_rows(d.relation);
             INSERT INTO adopted SELECT kind_by_name(d.relation), NULL, false, false, 0
-            WHERE has_rows OR at_the_writer <> '{}' ON CONFLICT DO NOTHING;
+            WHERE has_rows OR at_the_writer <> '{}' ON CONFLICT ON CONSTRAINT adopted_pkey DO NOTHING;
         ELSIF d.ambiguous AND d.kind = ANY (at_the_writer) THEN
             UPDATE adopted SET whole = false WHERE kind = d.kind;
         ELSIF (SELECT enforced AND whole AND copied FROM adopted WHERE kind = d.kind) THEN
             UPDATE drafted SET filled = false, ambiguous = false WHERE relation = d.relation;
             INSERT INTO unplaced SELECT d.kind, name, 'a migration has changed it here', 'draft'
             FROM all_rows(d.relation) WHERE image <> (SELECT initial_values(d.relation)) || head_image(d.kind, name)
-            ON CONFLICT DO NOTHING;
+            ON CONFLICT ON CONSTRAINT unplaced_pkey DO NOTHING;
         END IF;
     END LOOP;
 END $$;

@@ -307,7 +307,7 @@ CREATE FUNCTION keep_waiting(kinds text[], names text[], misfits unplaced[]) RET
 BEGIN
     INSERT INTO unplaced SELECT * FROM unnest(misfits)
     ON CONFLICT (kind, name) DO UPDATE SET problem = excluded.problem, state = excluded.state;
-    INSERT INTO unplaced SELECT * FROM waiting(kinds, names) ON CONFLICT DO NOTHING;
+    INSERT INTO unplaced SELECT * FROM waiting(kinds, names) ON CONFLICT ON CONSTRAINT unplaced_pkey DO NOTHING;
 END $$;
 
 -- The rows of whole transactions go in all together, or else they all wait.
@@ -382,7 +382,7 @@ BEGIN
     PERFORM pg_advisory_xact_lock(21335, -20);
     PERFORM place(kind, array_agg(name)) FROM stuck GROUP BY kind;
     PERFORM place_crowded();
-    INSERT INTO waived SELECT kind, name FROM unplaced ON CONFLICT DO NOTHING;
+    INSERT INTO waived SELECT kind, name FROM unplaced ON CONFLICT ON CONSTRAINT waived_pkey DO NOTHING;
 END $$;
 
 CREATE TRIGGER siteswitch_tables AFTER INSERT OR UPDATE OR DELETE ON siteswitch.heads

@@ -17,7 +17,7 @@ BEGIN
     END LOOP;
     UPDATE adopted SET relation = NULL, enforced = false WHERE kind = of_kind;
     DELETE FROM befores WHERE kind = of_kind;
-    INSERT INTO released VALUES (of_kind) ON CONFLICT DO NOTHING;
+    INSERT INTO released VALUES (of_kind) ON CONFLICT (kind) DO NOTHING;
 END $$;
 
 -- Forgets the revisions up to a version, of one page of keys. Returns the last name, or null at the end.

@@ -22,11 +22,15 @@ BEGIN
         SELECT jsonb_build_object(
             'shape', md5(of::text || THE SHAPE::text), 'policies', md5(THE POLICIES::text), 'key', c.key, 'table', t.oid,
             'columns', c.numbers, 'key_columns', c.key_numbers,
-            'rules', ARRAY(SELECT conname::text FROM pg_constraint WHERE conrelid = of
-                           UNION SELECT tgname FROM pg_trigger WHERE tgrelid = of AND NOT tgisinternal
-                           UNION SELECT indexrelid::regclass::text FROM pg_index WHERE indrelid = of AND indisunique),
+            'rules', ARRAY(SELECT tgname::text FROM pg_trigger WHERE tgrelid = of AND NOT tgisinternal
+                           UNION SELECT indexrelid::regclass::text FROM pg_index WHERE indrelid = of AND indisunique
+                           EXCEPT SELECT conindid::regclass::text FROM pg_constraint WHERE conrelid = of AND contype <> 'f'
+                           ORDER BY 1),
             'cascades_from', ARRAY(SELECT confrelid::regclass::text FROM pg_constraint WHERE conrelid = of
-                                   AND (confdeltype IN ('c', 'n', 'd') OR confupdtype IN ('c', 'n', 'd'))),
+                                   AND confdeltype IN ('c', 'n', 'd')),
+            'follows', ARRAY(SELECT jsonb_build_object('parent', confrelid::regclass::text, 'key', attname)
+                             FROM pg_constraint JOIN pg_attribute ON attrelid = confrelid AND attnum = ANY (confkey)
+                             WHERE conrelid = of AND confupdtype IN ('c', 'n', 'd')),
             'storage', jsonb_build_object('file', relfilenode, 'columns', c.changes, 'key_columns', c.key_changes))
         FROM pg_class t, LATERAL (
             SELECT md5(string_agg(attnum || ' ' || attname, ' ' ORDER BY attnum)) AS numbers,
@@ -81,7 +85,13 @@ BEGIN
                 'rewritten_key_columns', is_rewritten(c.verified, c.present, 'key_columns'));
         END IF;
         noted := noted || (SELECT jsonb_object_agg(part, coalesce(c.verified->part, c.present->part))
-                           FROM unnest('{policies,rules,cascades_from}'::text[]) part);
+                           FROM unnest('{policies,rules,cascades_from,follows}'::text[]) part);
+        IF is_stripped(c.relation, c.verified) THEN
+            noted := noted || jsonb_build_object('stripped', c.verified->'stripped');
+        ELSIF NOT hosts_a_restore() THEN  -- Then whatever has gone was dropped by a migration.
+            noted := noted - 'stripped' || (
+                SELECT jsonb_object_agg(part, c.present->part) FROM unnest('{rules,cascades_from,follows}'::text[]) part);
+        END IF;
         IF EXISTS (SELECT FROM unwatched WHERE kind = c.kind) THEN  -- It may be put back with no trace.
             noted := noted || '{"rewritten_columns": true, "unwatched": true}';
         END IF;
@@ -114,21 +124,58 @@ FROM (SELECT substr(kind, 7) AS name FROM adopted
               WHERE relkind IN ('r', 'p') AND name = CASE WHEN nspname = 'public' THEN '' ELSE nspname || '.' END || relname
               OFFSET 0) c;
 
--- `pg_restore --clean` drops the event triggers before any constraint, and makes them last. If its dump lacks them, only
--- its presence tells the rules that it drops from those that a migration does.
+CREATE FUNCTION hosts_a_restore() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    PERFORM pg_stat_clear_snapshot();
+    RETURN EXISTS (SELECT FROM pg_stat_get_activity(NULL) WHERE application_name = 'pg_restore'
+                   AND datid = (SELECT oid FROM pg_database WHERE datname = current_database()));
+END $$;
+
+-- The event triggers call this around each `ALTER TABLE` of `pg_restore`'s own. The constraints that it drops are
+-- recorded as `stripped` in the same transaction, so the evidence outlasts a restore that breaks off.
+CREATE FUNCTION watch_restore(event text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    present jsonb := (SELECT coalesce(jsonb_agg(jsonb_build_array(kind, conname)), '[]')
+                      FROM adopted JOIN pg_constraint ON conrelid = relation WHERE enforced);
+BEGIN
+    IF event = 'ddl_command_start' THEN
+        PERFORM set_config('siteswitch.constraints', present::text, true);
+    ELSIF event = 'ddl_command_end' THEN
+        UPDATE adopted SET verified = verified || jsonb_build_object('stripped', coalesce(verified->'stripped', '[]') || names)
+        FROM (SELECT value->>0, jsonb_agg(value->1) FROM (
+                  SELECT * FROM jsonb_array_elements(nullif(current_setting('siteswitch.constraints', true), '')::jsonb)
+                  EXCEPT SELECT * FROM jsonb_array_elements(present)) gone GROUP BY 1) g (of_kind, names)
+        WHERE kind = of_kind;
+    END IF;
+END $$;
+
+-- Whether the table is there, and still lacks one of those.
+CREATE FUNCTION is_stripped(of regclass, verified jsonb) RETURNS boolean LANGUAGE sql STABLE
+RETURN EXISTS (SELECT FROM pg_class WHERE oid = of) AND EXISTS (
+    SELECT jsonb_array_elements_text(verified->'stripped') EXCEPT SELECT conname::text FROM pg_constraint WHERE conrelid = of);
+
+-- `pg_restore --clean` drops the event triggers before any constraint, and makes them last. If its dump lacks them, they
+-- see it drop the constraints. They do not fire for the other `rules`, which are laid to it if they go while it is connected.
 CREATE FUNCTION is_half_restored() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
     IF (SELECT count(*) < 3 FROM pg_event_trigger
-        WHERE evtname IN ('siteswitch_altering', 'siteswitch_rewriting', 'siteswitch_altered')) THEN
+        WHERE evtname IN ('siteswitch_altering', 'siteswitch_rewriting', 'siteswitch_altered'))
+        OR EXISTS (SELECT FROM adopted WHERE verified ? 'stripped' AND is_stripped(relation, verified))
+    THEN
         RETURN true;
-    END IF;
-    PERFORM pg_stat_clear_snapshot();
-    IF NOT EXISTS (SELECT FROM pg_stat_get_activity(NULL) WHERE application_name = 'pg_restore'
-                   AND datid = (SELECT oid FROM pg_database WHERE datname = current_database())) THEN
+    ELSIF NOT hosts_a_restore() THEN
         RETURN false;
     END IF;
     RETURN EXISTS (SELECT FROM changes JOIN adopted USING (kind)
                    WHERE changed AND (present->'rules' @> (verified->'rules')) IS NOT TRUE);
+END $$;
+
+-- Whether this transaction has taken a value out of one of these columns, which are as a description's `follows` lists them.
+CREATE FUNCTION changes_any(keys jsonb) RETURNS boolean LANGUAGE plpgsql STRICT AS $$
+BEGIN
+    RETURN keys <> '[]' AND EXISTS (
+        SELECT FROM changed() c JOIN jsonb_to_recordset(keys) k (parent text, key text) ON parent = relation_of(c.kind)::text
+        WHERE head_image(c.kind, c.name)->key <> coalesce(c.image->key, 'null'));
 END $$;
 
 -- The guard calls this in each transaction that has written. Its locks say which tables and sequences it has touched.
@@ -159,12 +206,12 @@ BEGIN
     IF FOUND THEN
         RETURN;
     END IF;
-    -- A dropped table's rows come back from the other site, so no delete may miss its cascade to them.
-    SELECT format('%1$s has been dropped, so no delete can cascade to it. Make it again and run `siteswitch adopt`, '
+    -- A dropped table's rows come back from the other site, so no change may miss its cascade to them.
+    SELECT format('%1$s has been dropped, so this change cannot cascade to it. Make it again and run `siteswitch adopt`, '
                   'or run `siteswitch adopt --remove %1$s`.', substr(kind, 7))
     INTO refusal FROM adopted
-    WHERE deletes AND enforced AND NOT EXISTS (SELECT FROM pg_class WHERE oid = relation OFFSET 0)
-      AND verified->'cascades_from' ?| written::text[];
+    WHERE CASE WHEN enforced AND NOT EXISTS (SELECT FROM pg_class WHERE oid = relation OFFSET 0)
+               THEN deletes AND verified->'cascades_from' ?| written::text[] OR changes_any(verified->'follows') END;
     IF FOUND THEN
         RETURN;
     END IF;
