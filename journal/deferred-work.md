@@ -11,5 +11,5 @@ The guard must read a transaction's rows after its deferred triggers and before 
 To stand first it must be queued by a BEFORE trigger. The first idea was to use the one on adopted tables, and to run the rounds in every transaction that writes. That would have spread the bug to tables that are left out.
 So each table with a deferrable trigger gets `siteswitch_deferred`, from `adopt` or from an auditor, and no other table pays.
 
-Two differences remain. A new trigger has the old order until an auditor's next round, within about half a second. And work that a deferred trigger queues follows `SET CONSTRAINTS ALL`, but not one that names a constraint.
-It also costs one refusal: a transaction that writes to such a table and then sets itself READ ONLY gets 25006 at its commit, since our triggers write.
+Two differences remain. A new trigger has the old order until an auditor's next round, within about half a second. And work that a deferred trigger queues follows a `SET CONSTRAINTS` that names a constraint [only if the gateway or Django has seen it](bugs/named-constraints-forgotten.md).
+We overlooked that a transaction can set itself READ ONLY after it has queued our triggers, [which write](bugs/read-only-after-a-deferred-trigger.md).

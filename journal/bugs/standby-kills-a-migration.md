@@ -6,7 +6,7 @@
 
 **Cause.** Placing ended any session that held an arriving row, unless it had locked the table.
 
-**Fix.** It waits for a session of `--migrations`, unless that has been idle for 5 s. It knows one by its `application_name`, so the bug is still open for a tool that sets its own, as pgJDBC does.
+**Fix.** It waits for a session of `--migrations`, unless that has been idle for 5 s. It knows one by an advisory lock, which the gateway takes for the session before each transaction. We first went by `application_name`, which pgJDBC replaces.
 
 **Cost.** Such a transaction holds up replication and a failover, as a schema change does.
 

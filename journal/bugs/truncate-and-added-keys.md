@@ -1,13 +1,15 @@
-# K183 (open): golang-migrate cannot run, and an added key changes the application's SQL
+# K183: golang-migrate could not run, and an added key was in the application's way
 
 **Found by** an independent check of migrations.
 
 **How it showed.** golang-migrate truncates its table of versions, and was refused. After `--add-keys`, ADD PRIMARY KEY failed, and `SELECT DISTINCT *` removed no repeats.
 
-**Cause.** TRUNCATE of an adopted table is always refused, as the manual promises. PostgreSQL has no hidden columns.
+**Cause.** TRUNCATE of an adopted table is always refused. A table has only one primary key, and PostgreSQL has no hidden columns.
 
-**Fix.** None has been tried. The manual says to leave that table out, and to drop the added column when the table gets its own key.
+**Fix.** The tool runs at both sites, so each can keep its own table of versions. The manual and the refusal's hint say to leave it out. We had the gateway take a one-row table's TRUNCATE for a DELETE, which worked, and withdrew that because the refusal is a promise.
+The added key is dropped before an ALTER TABLE that seems to add one, and put back if it has not.
+**`SELECT *` still shows the added column.** Only a view in the table's place could hide it, and migrations cannot alter a view as they would the table.
 
-**Cost.** None.
+**Cost.** A statement that only seems to add a key builds the added key's index again.
 
-**Test.** Two strict expected failures at the end of tests/adoption/test_drafts.py.
+**Test.** The last tests of tests/adoption/test_drafts.py. That of `SELECT *` is expected to fail.

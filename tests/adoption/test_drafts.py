@@ -47,10 +47,7 @@ def shop(app):
         yield Shop(app)
 
 
-RENAMED = pytest.mark.xfail(raises=psycopg.errors.AdminShutdown, strict=True, reason="K182: it is known only by name")
-
-
-@pytest.mark.parametrize("first", ["", pytest.param("SET application_name = tool;", marks=RENAMED)])
+@pytest.mark.parametrize("first", ["", "SET application_name = tool;"])
 async def test_the_writers_rows_wait_for_a_migration_at_the_standby(app, shop, first):
     await shop.create("CREATE TABLE IF NOT EXISTS visits (id int PRIMARY KEY, n int)", "SELECT")
     await app.write("INSERT INTO visits VALUES (1, 0) ON CONFLICT DO NOTHING")
@@ -149,17 +146,27 @@ async def test_the_first_table_of_another_role_is_a_draft_too(app, shop):
     assert await app.agree("tasks") == ["(2)"]
 
 
-@pytest.mark.xfail(raises=psycopg.errors.InsufficientPrivilege, strict=True, reason="K183: TRUNCATE is always refused")
-async def test_a_migration_tool_can_truncate_its_table_of_versions(app, shop):
-    await shop.create("CREATE TABLE versions (version int PRIMARY KEY)", "INSERT INTO versions VALUES (1)")
-    shop.ask("TRUNCATE versions; INSERT INTO versions VALUES (2)")
-    assert await app.agree("versions") == ["(2)"]
+async def test_a_migration_tool_can_truncate_a_table_of_versions_that_is_left_out(app, shop):
+    app.configure('\n[adopt]\ntables = ["*"]\nleave_out = ["versions"]\n' + settings(app.lab))
+    await shop.create("CREATE TABLE versions (n int); CREATE TABLE pets (id int PRIMARY KEY)", "SELECT")
+    for run in (shop.draft, shop.ask):
+        run("ALTER TABLE pets ADD name text; INSERT INTO pets VALUES (1, 'Rex')")
+        run("TRUNCATE versions; INSERT INTO versions VALUES (2)")
+    app.must("adopt")
+    app.switch()
+    assert shop.ask("SELECT n, name FROM versions, pets") == [(2, "Rex")]
+    with pytest.raises(psycopg.errors.InsufficientPrivilege, match="leave_out"):
+        shop.ask("TRUNCATE pets")
 
 
-@pytest.mark.xfail(
-    raises=psycopg.errors.InvalidTableDefinition, strict=True, reason="K183: the added key is in the way"
-)
 async def test_a_table_that_was_given_a_key_can_get_one_of_its_own(app, shop):
     await app.everywhere("SET ROLE shop; CREATE TABLE grants (role int)")
     app.must("adopt", "--add-keys")
-    assert shop.ask("ALTER TABLE grants ADD PRIMARY KEY (role)") is None
+    shop.ask("INSERT INTO grants VALUES (7), (8)")
+    await app.agree("grants")
+    for step in ("ALTER TABLE grants ADD note text DEFAULT 'primary key'", "ALTER TABLE grants ADD PRIMARY KEY (role)"):
+        shop.draft(step)
+        assert shop.ask(step) is None
+        app.must("adopt")
+    shop.ask("DELETE FROM grants WHERE role = 7")
+    assert await app.agree("(SELECT role FROM grants)") == ["(8)"]

@@ -113,12 +113,29 @@ async def test_no_number_that_was_reserved_before_a_switch_is_issued_after_it(ap
         (2, "BEGIN; SET CONSTRAINTS ALL DEFERRED; INSERT INTO sales VALUES (2); COMMIT", 70),
         (3, "INSERT INTO own_sales VALUES (3)", 65),
         (4, "BEGIN; INSERT INTO sales VALUES (4); RESET ALL; COMMIT", 65),
+        (5, 'SET /* late */ CONSTRAINTS bill, public."soon" DEFERRED; INSERT INTO sales VALUES (5)', 70),
+        (6, "SET CONSTRAINTS ALL DEFERRED; SET CONSTRAINTS Soon IMMEDIATE; INSERT INTO sales VALUES (6)", 65),
+        pytest.param(
+            7,
+            "DO 'BEGIN SET CONSTRAINTS soon DEFERRED; INSERT INTO sales VALUES (7); END'",
+            70,
+            marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="Nobody sees it inside a function."),
+        ),
     ],
 )
 def test_deferred_triggers_run_as_at_a_plain_commit(connect, sale, sql, seen):
     with connect() as client:
         client.execute(sql)
         assert client.execute("SELECT total, seen FROM invoices WHERE id = %s", [sale]).fetchone() == (70, seen)
+
+
+@pytest.mark.parametrize(("sale", "then", "seen"), [(8, "RELEASE", 70), (9, "ROLLBACK TO", 65)])
+def test_a_prepared_set_constraints_holds_until_it_is_rolled_back(connect, sale, then, seen):
+    with connect() as client:
+        client.execute("BEGIN; SAVEPOINT s")
+        client.execute("SET CONSTRAINTS soon DEFERRED", prepare=True)
+        client.execute(f"{then} s; INSERT INTO sales VALUES ({sale}); COMMIT")
+        assert value(client, f"SELECT seen FROM invoices WHERE id = {sale}") == seen
 
 
 async def test_checking_constraints_twice_in_a_statement_is_no_commit(app, connect):
@@ -164,11 +181,13 @@ async def test_a_role_with_no_adopted_table_can_migrate_its_own(app, connect):
     assert await app.rows(app.standby, "TABLE own_versions") == [(1,)]
 
 
-@pytest.mark.xfail(raises=psycopg.errors.ReadOnlySqlTransaction, strict=True, reason="journal/deferred-work.md")
-def test_a_transaction_on_a_table_that_is_left_out_can_end_read_only(connect):
+async def test_a_transaction_on_a_table_that_is_left_out_can_end_read_only(app, connect):
     with connect() as client:
         client.execute("BEGIN; INSERT INTO own_notes VALUES (NULL); DELETE FROM own_sales; SET TRANSACTION READ ONLY")
         assert client.execute("COMMIT").statusmessage == "COMMIT"
+    with pytest.raises(asyncpg.ReadOnlySQLTransactionError):
+        await app.sql(app.writer, "INSERT INTO orders DEFAULT VALUES; SET TRANSACTION READ ONLY")
+    await app.until(lambda: app.rows(app.writer, "SELECT WHERE NOT EXISTS (TABLE siteswitch_tables.pending)"))
 
 
 def test_a_cursor_is_not_filled_inside_a_commit_that_others_wait_for(connect):

@@ -4,6 +4,9 @@ from siteswitch.gateway.guarded import Guarded
 from siteswitch.gateway.sql.transaction import Transaction
 from siteswitch.guard import Unavailable
 
+_MAY_HAVE_DRAFTS = """SELECT WHERE pg_catalog.current_setting('siteswitch.watched', true) = 'on'
+                         AND pg_catalog.current_setting('transaction_read_only') = 'off'"""
+
 
 class Drafting(Guarded):
     """It needs no read check, since the standby serves no tables from its first draft on."""
@@ -21,7 +24,7 @@ class Drafting(Guarded):
         pass
 
     async def commit(self, transaction: Transaction) -> None:
-        if await transaction.fetch("SELECT WHERE pg_catalog.current_setting('siteswitch.watched', true) = 'on'"):
+        if await transaction.fetch(_MAY_HAVE_DRAFTS):
             await transaction.fetch("SELECT FROM siteswitch_tables.hand_over()")  # Deferred triggers may change rows.
             await transaction.fetch("SELECT FROM siteswitch_tables.keep_drafts()")
         if await transaction.fetch("SELECT WHERE to_regproc('siteswitch_tables.note_drafted_tables') IS NOT NULL"):

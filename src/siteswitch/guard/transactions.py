@@ -29,6 +29,10 @@ _AWAIT_REPLICA = """SELECT set_config('synchronous_commit', 'on', true) AS a,
                            set_config('client_min_messages', 'warning', true) AS b,
                            pg_logical_emit_message(true, 'siteswitch', '')::text AS c"""
 """Has the commit wait until the replica holds all that the transaction saw, as `make_durable` in sql/locks.sql does."""
+NOTE_CONSTRAINTS = """SELECT FROM pg_catalog.set_config('siteswitch.constraints', pg_catalog.concat(
+    pg_catalog.current_setting('siteswitch.constraints', true), ',',
+    pg_catalog.json_build_object('sql', {}::pg_catalog.text, 'path', pg_catalog.current_schemas(true))), true)"""
+"""Follows a SET CONSTRAINTS, whose effect the server shows to nobody. See sql/adopted/deferred.sql."""
 
 
 @dataclass
@@ -306,7 +310,8 @@ async def _rows(connection: Any, proofs: Proofs | None) -> Sequence[Row]:
 
 
 async def _changes(connection: Any, on_loop: OnLoop) -> _Changes:
-    settings = """SELECT current_setting('siteswitch.watched', true) AS a,
+    settings = """SELECT CASE WHEN current_setting('transaction_read_only') = 'off'
+                              THEN current_setting('siteswitch.watched', true) END AS a,
                          current_setting('transaction_isolation') AS b,
                          pg_current_xact_id_if_assigned() IS NOT NULL AS c,
                          to_regproc('siteswitch_tables.hand_over') IS NOT NULL AS d,

@@ -10,7 +10,7 @@ from siteswitch.gateway.sql import wire
 from siteswitch.gateway.sql.channel import Channel
 from siteswitch.gateway.sql.statements import Verb, verb_of
 from siteswitch.gateway.sql.wire import ServerError
-from siteswitch.guard.transactions import Driver
+from siteswitch.guard.transactions import NOTE_CONSTRAINTS, Driver
 
 _OWN, _PROBE = b"siteswitch", b"siteswitch_probe"
 _HAS_WRITTEN = b"""SELECT WHERE pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL
@@ -63,12 +63,23 @@ class Transaction(Driver):
         if await self.fetch(f"{installed} AND pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL"):
             await self.fetch("SELECT FROM siteswitch_tables.expect_no_row_locks()")
 
+    async def mark_as_migration(self) -> None:
+        """Between transactions, so that `place` waits for the next. The client may have freed the session's locks."""
+        await self.fetch("SELECT FROM pg_catalog.pg_try_advisory_lock_shared(21337, pg_catalog.pg_backend_pid())")
+
     async def verb_in(self, portal: bytes) -> Verb:
         """The server's word for it. SQL can drop a statement or a portal, and give its name to another."""
         sql = b"""SELECT pg_catalog.textsend(statement) FROM pg_catalog.pg_cursors
                   WHERE name OPERATOR(pg_catalog.=) $1"""
         rows = _rows(await self.run(own(sql, portal)[:-1]))
         return verb_of(rows[0][0]) if rows else Verb.OTHER
+
+    async def note_constraints(self, statement: bytes) -> None:
+        await self.run(own(NOTE_CONSTRAINTS.format("$1").encode(), statement))
+
+    async def note_constraints_in(self, portal: bytes) -> None:
+        statement = "(SELECT statement FROM pg_catalog.pg_cursors WHERE name OPERATOR(pg_catalog.=) $1)"
+        await self.run(own(NOTE_CONSTRAINTS.format(statement).encode(), portal)[:-1])
 
     async def hand_over(self) -> None:
         """Ready it for the guard's statements."""

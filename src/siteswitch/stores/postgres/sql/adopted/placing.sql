@@ -286,7 +286,7 @@ BEGIN
             WHERE l.relation = relation_of(of_kind) AND l.database = a.datid AND a.datname = current_database()
               AND a.backend_type = 'client backend' AND a.application_name <> 'siteswitch' AND l.granted
               AND a.xact_start < clock_timestamp() - interval '500ms'
-              AND NOT (a.application_name = 'siteswitch migration'
+              AND NOT (a.pid IN (SELECT pid FROM pg_locks WHERE (locktype, classid) = ('advisory', 21337))  -- Of `--migrations`.
                        AND (a.state = 'active' OR a.state_change > clock_timestamp() - interval '5s'))
             GROUP BY a.pid HAVING bool_or(l.mode IN ('RowShareLock', 'RowExclusiveLock'))
                               AND NOT bool_or(l.mode IN ('AccessExclusiveLock', 'ShareRowExclusiveLock', 'ShareLock'));
