@@ -292,7 +292,7 @@ Seeds 60000 to 60999 ran with and without `--lose-data`, and 6 of those 2,000 fa
 | 60717 | `some` | `progress`. The writer was lost a second after the other site's keeper had rebooted, so nobody could deny some parcels. That is a known issue, and the rule does not excuse it. Its trace also showed [a shard that stayed closed](bugs/transactions-keep-a-restarted-shard-closed.md), which is fixed. |
 | 60859 | `some` | `progress`. Keepers at both sites lost their disks after an incomplete failover, so an adopted row that no site had stayed `maybe_lost`. Unlike a put's line, it held up its row's four older lost changes. [Fixed](bugs/doubted-row-holds-up-its-change.md). |
 | 60931 | `all` | `carried_puts_last`. The first writer was lost before the sites had agreed on a sealing key, and was given up. It then took over without a rejoin, and could open no parcel. The put was listed as lost, and the rejoin found it replaced. [Fixed](bugs/carried-under-an-unshared-key.md). |
-| 60820, 60937, with `--lose-data` | `some`, `all` | `fresh_reads` and `no_wrong_data`. A file read as not found after the operator had given up its lost write, whose body was damaged or wiped at both sites. Its earlier revision had been collected. The line says "removed", but there is no tombstone, which the rules demand. We take the rules to be at fault, and have not changed them. **Open.** |
+| 60820, 60937, with `--lose-data` | `some`, `all` | `fresh_reads` and `no_wrong_data`. A file read as not found after the operator had given up its lost write, whose body was damaged or wiped at both sites. Its earlier revision had been collected. The line says "removed", but there is no tombstone, which the rules demand. We took the rules to be at fault. [Fixed](bugs/given-up-key-has-no-tombstone.md). |
 
 The open ones were read from their traces, and have no scripts. Only 1 of the first 1,300 runs failed, and 5 of the last 700. At the first commit, 60717 and 60859 fail too. The other three pass there, which may be only a different storm, so a regression is not ruled out.
 At `45456012`, 60100 and 60717 pass, and the other four are expected failures of `make drills`.

@@ -6,7 +6,7 @@
 
 **Cause.** A later lost write that had turned up counted as replacing the row, though its transaction had no outcome, and could still be ended as left out.
 
-**Fix.** A row with no outcome replaces no row that is known to have committed.
+**Fix.** A row with no outcome replaces no row that a site still holds. At first that spared only rows known to have committed, but a `maybe_lost` row may have been acknowledged too. It also left open for good a row that no site has, which now ends once the later row's conflict is settled.
 
 **Cost.** Such a row may have two conflicts where it had one.
 

@@ -23,6 +23,7 @@ from siteswitch import api, config
 from siteswitch.operations.conflicts import Side, Sides
 from siteswitch.payload import Payload
 from siteswitch.protocol.cases import Finding, SiteStatus, Status, StoreLag
+from siteswitch.protocol.findings import as_lines
 from siteswitch.protocol.operations import Failover, Operation, Step
 from siteswitch.protocol.versions import pack
 from siteswitch.stores.base import StoreError
@@ -108,7 +109,10 @@ class ScriptedDesk:
 
     async def report(self, operation, without=()):
         found = self.operations.get(operation or "f1")
-        return found and (found, Counter((line.finding, line.state) for line in self.lines))
+        return found and (found, Counter((line.finding, line.state) for line in as_lines(self.lines)))
+
+    async def writes(self, operation):
+        return dict(Counter(line.state for line in self.lines))
 
     async def unsettled(self, without=()):
         self._read(without)

@@ -128,6 +128,15 @@ def test_a_search_and_the_list_of_what_was_given_up_find_a_write_behind_its_keys
     assert [*map(actors, ["", "&search=plan", "&search=ada", "&state=given_up"])] == [[None], [None], ["ada"], ["ada"]]
 
 
+def test_the_totals_count_a_write_behind_its_keys_line(pair):
+    pair.east.lose(["Plan"])
+    [line] = pair.east.lines
+    pair.east.lines.append(msgspec.structs.replace(line, version=line.version - 1, state="given_up"))
+    report = pair.call("/api/report")[2]
+    assert (report["states"], report["writes"]) == ({"open": 1}, {"open": 1, "given_up": 1})
+    assert "1 lost for good" in report["summary"][-1]
+
+
 def test_exports_keep_every_title_and_start_no_formula(pair, titles):
     pair.east.lose(titles)
     jsonl = pair.call("/api/report/export?operation=f1")[2].decode()

@@ -70,11 +70,10 @@ def test_a_carrying_seed_that_once_failed_passes(seed, carry_bytes):
 
 
 @pytest.mark.long
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/simulator.md, the sixth run")
 @pytest.mark.parametrize(
     ("seed", "carry_bytes", "lose_data"),
     [(60820, MIXED, True), (60937, ALL, True)],
 )
-def test_a_simulated_seed_that_still_fails(seed, carry_bytes, lose_data):
+def test_a_seed_that_once_left_no_tombstone_passes(seed, carry_bytes, lose_data):
     [outcome] = run_seeds([seed], carry_bytes=carry_bytes, lose_data=lose_data)
     assert not outcome.offences, outcome.offences[0]

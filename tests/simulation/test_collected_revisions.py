@@ -144,3 +144,21 @@ async def lose_the_replays_to_a_second_restore(world, clients, faults, operator)
 
 def test_nor_does_one_whose_backup_lacks_the_replays():
     assert run_script(lose_the_replays_to_a_second_restore, LAYOUT).offences == []
+
+
+async def give_up_a_write_above_a_collected_one(world, clients, faults, operator):
+    """As in seeds 60820 and 60937 of release 0.6.0."""
+    await lose_writes_above_collected_ones("west", world, clients, faults, operator)
+    for site in world.storage.sites.values():
+        site.bodies["blobs"].lose(list(site.bodies["blobs"].objects))
+    assert (await operator.order(Rejoin("east"))).outcome == "needs_attention"
+    assert (await operator.order(Reconcile(give_up_on="east"))).outcome == "done"
+    for name, site in world.storage.sites.items():
+        assert (await clients.read(FILE, name)).outcome == "absent"
+        assert (head := site.shard(FILE).head(FILE)) and head.deleted
+    lines = world.storage.sites["west"].findings()
+    assert {(line.state, line.note) for line in lines if line.key == FILE} == {("given_up", "removed")}
+
+
+def test_a_key_that_is_given_up_with_nothing_left_gets_a_tombstone():
+    assert run_script(give_up_a_write_above_a_collected_one, LAYOUT).offences == []

@@ -5,7 +5,7 @@ import copy
 from functools import partial
 
 import pytest
-from steps import holds, until, write
+from steps import until, write
 
 from siteswitch.protocol.keys import Revision
 from siteswitch.protocol.operations import Reconcile
@@ -96,8 +96,7 @@ async def delete_after_the_rows_went_back(wiped, world, clients, faults, operato
         await operator.order(Reconcile())
     await asyncio.sleep(20)
     left = [o for site in (east, west) for o in site.bodies["blobs"].objects if o[0] in FILES[1:4]]
-    assert not (left and reconcile)
-    return not left
+    assert not left
 
 
 @pytest.mark.parametrize("wiped", [False, True])
@@ -105,6 +104,6 @@ def test_the_bodies_of_lost_writes_to_deleted_keys_go_with_the_repair(wiped):
     assert run_script(partial(delete_after_the_rows_went_back, wiped), Layout()).offences == []
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="Only a repair ends a lost write, and frees its body.")
-def test_a_delete_removes_the_bodies_of_its_key_s_lost_writes():
-    assert holds(partial(delete_after_the_rows_went_back, False, reconcile=False), Layout())
+@pytest.mark.parametrize("wiped", [False, True])
+def test_a_delete_removes_the_bodies_of_its_key_s_lost_writes(wiped):
+    assert run_script(partial(delete_after_the_rows_went_back, wiped, reconcile=False), Layout()).offences == []

@@ -192,9 +192,20 @@ def test_a_row_that_neither_site_has_holds_up_no_older_change():
     assert holds_up_the_rest(line, unasked) and not holds_up_the_rest(line, asked)
 
 
-def test_a_transaction_with_no_outcome_replaces_no_acknowledged_row():
+@pytest.mark.parametrize("choice", ["restored", "discarded"])
+def test_a_row_that_no_site_has_ends_with_the_conflict_that_replaced_it(choice):
     key = KIND, "row-0"
     lost = Finding("f", key, 5, "lost", ("rows",))
+    known = Dossier([lost, Finding("f", key, 9, "maybe_lost", ("rows",), choice, stranded=9)])
+    losses = {version: Loss(Intent(key, version), certain=version == 5) for version in (5, 9)}
+    evidence = Evidence(None, None, known, losses, {9: Revision(key, 9)}, with_peer=True, give_up=False)
+    assert decide(lost, evidence).state == "removed"
+
+
+@pytest.mark.parametrize("finding", ["lost", "maybe_lost"])
+def test_a_transaction_with_no_outcome_replaces_no_acknowledged_row(finding):
+    key = KIND, "row-0"
+    lost = Finding("f", key, 5, finding, ("rows",))
     known = Dossier([lost, Finding("e", key, 9, "maybe_lost", ("rows",), "conflict", stranded=9)])
     losses = {version: Loss(Intent(key, version), certain=version == 5) for version in (5, 9)}
     stranded = {version: Revision(key, version) for version in losses}

@@ -1,6 +1,7 @@
 """A put that counts as carried can be had from its parcel, and one that cannot says so."""
 
 import asyncio
+import copy
 from functools import partial
 
 import pytest
@@ -250,6 +251,29 @@ async def lose_a_body_that_only_the_keepers_have(wiped, scene):
         await until(lambda: (FILE, put.version) in blobs.objects)
 
 
-@pytest.mark.parametrize("wiped", [False], ids=["the scrubber"])
+@pytest.mark.parametrize("wiped", [False, True], ids=["the scrubber", "a full copy"])
 def test_a_body_that_only_the_keepers_have_comes_back_unasked(wiped):
     assert offences(partial(lose_a_body_that_only_the_keepers_have, wiped), DEFAULTS) == []
+
+
+async def lose_a_put_that_was_never_the_head(scene):
+    """As in seed 1510109136 of release 0.6.0."""
+    world, scene.faults.loses_data = scene.world, True
+    [rows] = world.storage.sites["east"].rows
+    backup, held, overtaken = copy.deepcopy(rows.tables), scene.hold_next_put(0.5), scene.put()
+    await until(lambda: held)
+    assert (await scene.put()).version > (await overtaken).version
+    await scene.operator.order(Switch("west"))
+    await until(lambda: not scene.held_by())
+    world.kill("east-auditor-0")
+    rows.restore(backup)
+    last = await scene.put(site="west")
+    with scene.faults.stopped("west"):
+        world.start("east-auditor-0")
+        await scene.operator.order(Failover("east"))
+        assert await scene.shown(site="east") == last.version
+        assert held[0] in rows.tables.losses and scene.findings("east") == []
+
+
+def test_a_lost_put_needs_no_line_if_the_one_that_overtook_it_was_replaced():
+    assert offences(lose_a_put_that_was_never_the_head, DEFAULTS) == []

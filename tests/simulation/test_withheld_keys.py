@@ -4,8 +4,8 @@ import asyncio
 from functools import partial
 
 import pytest
-from steps import FILE, PAGE
-from test_carried import BARE, offences
+from steps import FILE, PAGE, holds
+from test_carried import BARE, CARRYING, offences, play
 from test_lost_keys import ALONE, rejoin, states
 
 from siteswitch.guard import Condition, Missing
@@ -128,3 +128,20 @@ async def read_a_lost_key(scene):
 def test_the_checker_sees_a_lost_key_that_is_served_as_its_older_version(monkeypatch):
     monkeypatch.setattr(lost_keys, "_awaited", lambda *_: asyncio.sleep(0, []))
     assert [promise for promise, _ in offences(read_a_lost_key)] == ["no_wrong_data"]
+
+
+async def go_on_alone_past_an_unseen_put(scene):
+    await scene.put()
+    await asyncio.sleep(2)
+    with scene.faults.stopped("west"):
+        await asyncio.sleep(5)
+        assert (await scene.put()).outcome == "acknowledged"
+        scene.ending.enter_context(scene.faults.stopped("east", "witness"))
+    await asyncio.sleep(3)
+    assert (await scene.operator.order(ALONE)).complete is False
+    return await scene.shown() == "unavailable"
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/lost-keys.md: the site cannot know which keys.")
+def test_a_key_that_an_incomplete_report_could_not_list_is_unavailable():
+    assert holds(partial(play, go_on_alone_past_an_unseen_put), CARRYING)

@@ -38,6 +38,9 @@ async def test_findings_that_were_all_in_the_first_shard_move_to_their_cells_bef
     assert (await site.findings(), await site.counts("f")) == (LINES, {("lost", "open"): len(LINES)})
     assert await site.findings(after=(LINES[3].key, "f"), limit=5) == LINES[4:9]
     assert await site.operations(9) == []
+    await site.record([replace(line, version=4, state="given_up") for line in LINES])
+    assert await site.writes("f") == {"open": len(LINES), "given_up": len(LINES)}
+    assert (await site.counts("f"), await site.writes("g")) == ({("lost", "open"): len(LINES)}, {})
 
 
 async def test_a_record_that_one_copy_has_already_is_saved_and_a_rivals_is_not():

@@ -42,6 +42,18 @@ def summary(operation: views.Operation, counts: Mapping[tuple[str, FindingState]
     return [opening, *(f"{groups[name]:,} {words}." for name, words in _GROUPS.items() if groups[name])]
 
 
+def writes_behind_lines(lines: Mapping[str, int], writes: Mapping[FindingState, int]) -> list[str]:
+    """The bad news that a count of keys understates."""
+    news: dict[FindingState, str] = {
+        "given_up": _GROUPS["gone"],
+        "discarded": _GROUPS["discarded"],
+        "open": "not yet repaired",
+        "conflict": _GROUPS["conflict"],
+    }
+    understated = (state for state in news if writes.get(state, 0) > lines.get(state, 0))
+    return [f"Counting each write of those keys: {writes[state]:,} {news[state]}." for state in understated]
+
+
 def _group(finding: str, state: FindingState, type_: str) -> str:
     if state == "open":
         return finding if finding in LOST else "damaged"

@@ -242,6 +242,11 @@ def totals(report: Json) -> str:
         ("Keys", count(report["total"])),
         ("By finding", counts(report["counts"])),
         ("By state", counts(report["states"])),
+        *(
+            [("Writes by state", counts(writes))]
+            if (writes := report.get("writes")) and writes != report["states"]
+            else []
+        ),
     ]
     if unsettled:
         rows.append(("Also not settled", unsettled))

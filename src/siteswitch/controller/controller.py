@@ -336,6 +336,9 @@ class Controller:
                     return failover
         return next(iter(reports), None)
 
+    async def writes(self, operation: str) -> dict[FindingState, int]:
+        return await self._casebook.writes(operation)
+
     async def unsettled(self, without: Collection[int] = ()) -> set[str]:
         return await self._reports.book(without).unsettled()
 

@@ -50,6 +50,9 @@ class Desk(Protocol):
     ) -> tuple[Operation, dict[tuple[str, FindingState], int]] | None:
         """The named operation, or the latest failover or audit, with its lines counted by (finding, state)."""
 
+    async def writes(self, operation: str) -> dict[FindingState, int]:
+        """That report's writes, counted by state."""
+
     async def unsettled(self, without: Collection[int] = ()) -> set[str]:
         """The operations whose reports have open findings or conflicts."""
 

@@ -194,8 +194,10 @@ def _replaced(case: Case, evidence: Evidence, *, by_rollbacks: bool = False) -> 
         # A copy may have been settled from its source's row, so only the journal shows that it committed.
         committed = later.finding == "lost" or not lineage.source(later.version)
         committed &= not _is_unproven(later.version, evidence)
-        # The other site may end a transaction that had no outcome as left out, so it stands in for no known commit.
-        committed &= not (is_row(later.key) and later.finding != "lost" and case.finding.finding == "lost")
+        # The other site may end a transaction that had no outcome as left out, so it stands in for no row that is
+        # still held. Only once it has been settled does it stand in for one that is gone.
+        if is_row(later.key) and later.finding != "lost":
+            committed &= not case.revision and evidence.with_peer and later.state in ("restored", "discarded")
         counts = by_rollbacks or all(one.version != version for one in given_up(later.version, evidence))
         return committed and counts and lineage.basis(later.stranded or later.version) >= version
 

@@ -25,10 +25,12 @@ from siteswitch.protocol.voids import is_void
 from siteswitch.replication.bodies import body_size
 from siteswitch.replication.conflicts import copy_conflicts
 from siteswitch.replication.losses import set_aside, take_refusals
+from siteswitch.replication.parcels import carries, put_back_carried
 from siteswitch.replication.progress import Tally
 from siteswitch.replication.transfer import Wanted
 from siteswitch.replication.trust import watch
 from siteswitch.replication.trust.abandoned import Range, abandoned_ranges
+from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.limiter import Priority
 from siteswitch.scrub.bodies import Damage, compare_names, unlisted
 from siteswitch.scrub.listing import sharing
@@ -95,6 +97,9 @@ async def _copy_bodies(site: Site, cell: Cell, store: BodyStore, through: Versio
         try:
             if await fetch(job, wanted(), partial(_note, tally)):
                 job.listed_after = max(site.journal.tip.last, job.listed_after + 1)
+        except FAULTS:
+            await _take_from_keepers(job, store)
+            raise
         finally:
             counting.cancel()
         await copy_conflicts(theirs := site.peer.cells[cell.index], theirs, site.stores, [store])
@@ -104,6 +109,16 @@ async def _copy_bodies(site: Site, cell: Cell, store: BodyStore, through: Versio
     # Bodies from before the copy may have lost their rows, and their places in the removal queue.
     for index in sharing(site, cell, store):
         await begin(site.stores.rows[index], "strays", store)
+
+
+async def _take_from_keepers(job: Job, store: BodyStore) -> None:
+    """The copy waits for a store that does not answer, but the carried bodies need not."""
+    if carries(job.site):
+        try:
+            await job.site.peer.cells[job.cell.index].bodies[store].beacon()
+        except FAULTS:
+            async for heads in unlisted(job, store):
+                await put_back_carried(job.site, job.cell, heads)
 
 
 def _note(tally: Tally, copied: list[Wanted]) -> None:

@@ -211,6 +211,12 @@ class Casebooks:
 
         return dict(sum(await together(map(read, self.cells)), Counter()))
 
+    async def writes(self, operation: str) -> dict[FindingState, int]:
+        async def read(cell: int) -> Counter[FindingState]:
+            return Counter(await (await self._book(cell)).writes(operation))
+
+        return dict(sum(await together(map(read, self.cells)), Counter()))
+
     async def conflicts(self) -> int:
         async def read(cell: int) -> int:
             return await (await self._book(cell)).conflicts()

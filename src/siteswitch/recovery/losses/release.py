@@ -4,12 +4,14 @@ import contextlib
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 
+from siteswitch.protocol.cases import LOST
 from siteswitch.protocol.findings import End
 from siteswitch.protocol.journal import Loss, State
 from siteswitch.protocol.lost_writes import dossiers
 from siteswitch.protocol.transactions import is_row
 from siteswitch.recovery.losses.accounts import expect_whole, list_losses, recall_failover
 from siteswitch.recovery.losses.safekeeping import Safekeeper
+from siteswitch.recovery.repair.deleted import DeletedLosses
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.tasks import regardless
@@ -32,6 +34,7 @@ class Releaser:
         self._done_for: object = None
         self._done_at = 0.0
         self._safekeeper = Safekeeper(site)
+        self._deleted = [DeletedLosses(site, cell) for cell in site.stores.cells]
 
     async def release(self) -> None:
         site, state = self._site, self._site.journal.state
@@ -42,9 +45,11 @@ class Releaser:
         site = self._site
         await recall_failover(site)
         sites = [(one.standing, one.rolled_back) for one in state.sites.values()]
-        now = state.operation, sites, await site.stores.casebook.counts()
+        now = state.operation, sites, (counts := await site.stores.casebook.counts())
         if (now != self._done_for or clock.now() - self._done_at > _UNPROMPTED_S) and await self._go_through(state):
             self._done_for, self._done_at = now, clock.now()
+        if state.sites[site.peer_name].standing == "member" and any(counts.get((name, "open")) for name in LOST):
+            await regardless(losses.look() for losses in self._deleted)
 
     async def _go_through(self, state: State) -> bool:
         """Returns whether it went through them all."""

@@ -15,6 +15,7 @@ from siteswitch.recovery.losses.accounts import expect_whole
 from siteswitch.recovery.repair.dangling import Mended, make_whole, put_back_beneath
 from siteswitch.recovery.repair.listing import Listing, with_whole_links
 from siteswitch.recovery.repair.means import Means
+from siteswitch.recovery.repair.removals import remove_given_up
 from siteswitch.recovery.repair.stranded import Replay, replay_write, settle_lost
 from siteswitch.site import Site
 from siteswitch.stores.snapshot import Snapshot
@@ -54,6 +55,7 @@ async def repair_page(means: Means, replay: Replay, mend: Mend, findings: Sequen
     cells = [site.stores.cells[index] for index in sorted({site.stores.shard_index(f.key) for f in findings})]
     snapshot = await Snapshot.take(partial(expect_whole, site, cell) for cell in cells)
     settled = await settle_lost(means, [finding for finding in findings if finding.is_loss], replay)
+    settled = await remove_given_up(means, settled)
     settled += [finding for finding in findings if not finding.is_loss]
     theirs = await found_elsewhere(means.site, settled)
     mended = await mend(settled, bool(theirs))

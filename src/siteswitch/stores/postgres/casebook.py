@@ -105,6 +105,14 @@ class PostgresCasebook:
         )
         return {(finding, state): lines for finding, state, lines in rows}
 
+    async def writes(self, operation: str) -> dict[FindingState, int]:
+        rows = await self._reading.fetch(
+            f"""SELECT r.state, count(*) FROM {_SCHEMA}.findings f JOIN {_SCHEMA}.records r USING (key, operation)
+               WHERE operation = $1 AND NOT r.moved GROUP BY r.state""",
+            operation.encode(),
+        )
+        return dict(rows)
+
     async def conflicts(self) -> int:
         return int(await self._database.value("SELECT count(*) FROM records WHERE state = 'conflict' AND NOT moved"))
 

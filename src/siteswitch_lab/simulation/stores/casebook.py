@@ -84,6 +84,9 @@ class MemoryCasebook:
     async def counts(self, operation: str | None = None) -> dict[tuple[str, FindingState], int]:
         return dict(Counter((f.finding, f.state) for f in self._all() if operation in (None, f.operation)))
 
+    async def writes(self, operation: str) -> dict[FindingState, int]:
+        return dict(Counter(finding.state for finding in self._all(each=True) if finding.operation == operation))
+
     async def conflicts(self) -> int:
         return sum(finding.state == "conflict" for finding in self._all(each=True))
 
