@@ -145,3 +145,21 @@ async def go_on_alone_past_an_unseen_put(scene):
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/lost-keys.md: the site cannot know which keys.")
 def test_a_key_that_an_incomplete_report_could_not_list_is_unavailable():
     assert holds(partial(play, go_on_alone_past_an_unseen_put), CARRYING)
+
+
+async def resend_beneath_a_later_lost_put(conflict, scene):
+    scene.stall()
+    first = await scene.put(idempotent=True, **BARE)
+    await scene.put(condition=Condition(one_of=(first.version,)), **BARE)
+    async with scene.failed_over():
+        await scene.put(FILE if conflict else PAGE, "west")
+    await rejoin(scene)
+    head = await scene.shown()
+    for _ in range(2):  # Before and after the loss is released.
+        assert ((await scene.resend(first)).version, await scene.shown()) == (first.version, head)
+        await asyncio.sleep(15)
+
+
+@pytest.mark.parametrize("conflict", [False, True], ids=["replayed", "a conflict"])
+def test_the_resend_of_a_lost_put_that_another_replaced_gets_its_version(conflict):
+    assert offences(partial(resend_beneath_a_later_lost_put, conflict)) == []

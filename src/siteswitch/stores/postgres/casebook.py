@@ -111,7 +111,7 @@ class PostgresCasebook:
                WHERE operation = $1 AND NOT r.moved GROUP BY r.state""",
             operation.encode(),
         )
-        return dict(rows)
+        return {row["state"]: row["count"] for row in rows}
 
     async def conflicts(self) -> int:
         return int(await self._database.value("SELECT count(*) FROM records WHERE state = 'conflict' AND NOT moved"))
