@@ -34,3 +34,5 @@ CREATE CONSTRAINT TRIGGER round AFTER INSERT ON pending INITIALLY DEFERRED
 FOR EACH ROW WHEN (NEW.what = 'round') EXECUTE FUNCTION begin_round();
 CREATE CONSTRAINT TRIGGER probe AFTER INSERT ON pending DEFERRABLE
 FOR EACH ROW WHEN (NEW.what = 'probe') EXECUTE FUNCTION begin_round();
+DROP TYPE IF EXISTS missed_row CASCADE;  -- It outlasts `pg_restore --clean` of an earlier dump.
+CREATE TYPE missed_row AS (kind text, name text, data bytea, version bigint, head bigint);
