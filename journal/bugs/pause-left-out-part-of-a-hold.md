@@ -7,9 +7,10 @@ Also, `rehearse --max-pause-s 4` passed while it predicted 8.4 s, behind a slow 
 
 **Fix.** If the record shows a hold and no release, the pause starts from the recorded steps and the time for which nobody tended the switch. A rehearsal that outlasts the limit needs attention.
 
-**What remains.** A controller that dies before its hold is on record still leaves that time uncounted, and so does one that stays away for over five minutes.
-A `resume` hook is not cut short at the limit, since it must release the requests. The shipped hold ends by itself then, so the figure can be too high: it said 8.6 s where clients waited 4.0 s.
+The hold is put on record before its first hook runs, and an absence counts however long it was. Without that, the simulator reported 2.3 s for a hold of 8.6 s, and 1.4 s for one of 363 s.
 
-**Cost.** None.
+**What remains.** A `resume` hook is not cut short at the limit, since it must release the requests. The shipped hold ends by itself then, so the figure can be too high: it said 8.6 s where clients waited 4.0 s.
 
-**Test.** `count_the_hold_that_nobody_tended` and `rehearse_a_slow_release`, in tests/simulation/test_pause_hooks.py. The fix was not run again on a lab.
+**Cost.** One more write of the record before the `pause` hooks.
+
+**Test.** `count_the_hold_that_nobody_tended`, the two that call it, and `rehearse_a_slow_release`, in tests/simulation/test_pause_hooks.py. The fix was not run again on a lab.

@@ -1,4 +1,4 @@
 # What the fixes since 0.6.0 leave of their kinds
 
 - An application that passes no connection to `expect_read` may read from a deposed primary through a separate pooler, or on a connection made to it after the takeover.
-- A successor does not go on with `--accept-backup`. A restore of a dump without the harness's schema passes for a migration if it breaks off before it drops a table.
+- A restore of a dump without the harness's schema [passes for a migration](../bugs/restore-undoes-a-constraint.md) if it breaks off when it has dropped only the application's triggers, policies or unique indexes.

@@ -77,3 +77,11 @@ def test_help_has_examples_that_parse(command):
     for example in examples:
         words = shlex.split(example.split(" > ")[0].split(" | ")[0])
         command.make_context(command.name, words[words.index(command.name) + 1 :])
+
+
+@pytest.mark.parametrize(("operation", "code"), [("switch", 0), ("failover", 5)])
+def test_check_names_a_hook_that_can_never_run(run, tmp_path, operation, code):
+    with (tmp_path / "siteswitch.toml").open("a") as file:
+        file.write(f'\n[hooks.hold]\nwhen = ["pause"]\noperations = ["{operation}"]\ncommand = ["true"]\n')
+    checked = run("check", "--offline")
+    assert (checked.returncode, "can never run" in str(checked.stdout)) == (code, bool(code))

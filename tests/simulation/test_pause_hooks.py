@@ -74,19 +74,32 @@ async def lose_the_controller_while_holding(world, clients, faults, operator):
     world.config.hooks.clear()
 
 
-async def count_the_hold_that_nobody_tended(world, clients, faults, operator):
+async def count_the_hold_that_nobody_tended(world, clients, faults, operator, dies_after_s=1.5, away_s=5):
     log = install(world, hold=("pause", 2, True, 0), release=("resume", 0, True, 0))
     order = asyncio.create_task(operator.order(Switch("west")))
     await until(lambda: log)
     held_at = clock.now()
-    await asyncio.sleep(1.5)
+    await asyncio.sleep(dies_after_s)
     world.kill("west-controller-0")
-    await asyncio.sleep(5)
+    await asyncio.sleep(away_s)
     world.start("west-controller-0")
     await until(lambda: log[-1][0] == "release")
     held_s = clock.now() - held_at
-    assert (await order).write_pause_seconds == pytest.approx(held_s, abs=0.5)
+    if not (switch := await order):  # The operator has stopped waiting.
+        await asyncio.sleep(10)
+        [switch] = await world.ask("west-controller-0", world.services["west-controller-0"].history(1), 10)
+    assert switch.write_pause_seconds == pytest.approx(held_s, abs=0.5, rel=0.02)  # The clocks drift.
     world.config.hooks.clear()
+
+
+async def count_a_hold_that_had_just_begun(world, clients, faults, operator):
+    await count_the_hold_that_nobody_tended(world, clients, faults, operator, dies_after_s=0)
+
+
+async def count_a_hold_of_six_minutes(world, clients, faults, operator):
+    world.kill("east-controller-0")
+    await count_the_hold_that_nobody_tended(world, clients, faults, operator, away_s=360)
+    world.start("east-controller-0")
 
 
 async def rehearse_a_slow_release(world, clients, faults, operator):
@@ -195,6 +208,8 @@ async def rehearse_a_failing_hook(world, clients, faults, operator):
         take_long,
         rehearse_a_failing_hook,
         rehearse_a_slow_release,
+        count_a_hold_that_had_just_begun,
+        count_a_hold_of_six_minutes,
         lose_a_rehearsal_s_controller,
         lose_the_new_site_before_it_releases,
         lose_touch_with_a_rehearsal,

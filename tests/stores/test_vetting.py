@@ -7,6 +7,7 @@ import subprocess
 import sys
 from types import SimpleNamespace
 
+import asyncpg
 import msgspec
 import pytest
 from test_postgres import HOST, PASSWORD, commit, east, make, replicates, revision, until, url, west  # noqa: F401
@@ -290,3 +291,18 @@ async def test_an_admitted_database_is_vetted_again_only_once_its_makeup_has_cha
     await east.sql("DROP TRIGGER admit ON siteswitch.revisions")
     with pytest.raises(StoreError, match="it was vetted"):
         await database.fetch("SELECT", vet="first")
+
+
+@pytest.mark.parametrize("vet", ["first", "not"])
+async def test_a_connection_that_is_ended_between_prepare_and_execute_fails_as_a_store_does(east, monkeypatch, vet):
+    async def prepare_and_leave(connection, *arguments, **options):
+        statement = await prepare(connection, *arguments, **options)
+        connection.terminate()
+        return statement
+
+    prepare = asyncpg.Connection._get_statement
+    await east.rows.record()
+    with monkeypatch.context() as patched:
+        patched.setattr(asyncpg.Connection, "_get_statement", prepare_and_leave)
+        with pytest.raises(StoreError):
+            await east.rows._primary.fetch("SELECT 1", vet=vet)

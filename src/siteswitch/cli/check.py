@@ -1,6 +1,7 @@
 """`check`: the file itself, then everything that the controllers can find, then the file against what is running."""
 
 import hashlib
+from collections.abc import Iterator
 
 import click
 import msgspec
@@ -34,6 +35,8 @@ def check(session: Session, offline: bool, rolling: bool) -> None:
         failure.fields = {"problems": msgspec.to_builtins(lines)}
         raise failure from error
     if offline:
+        if idle := msgspec.to_builtins(list(_idle_hooks(session))):
+            session.finish({"outcome": "needs_attention", "problems": idle, "processes": []}, wording.check)
         session.finish({"outcome": "done", "problems": []}, lambda _: "The configuration is in order.")
     try:
         answer = session.at_writer().get("/api/check", 90)
@@ -44,11 +47,20 @@ def check(session: Session, offline: bool, rolling: bool) -> None:
     config = session.config
     file = Process(str(session.path), "", "", "", shared_settings(config), local_settings(config, controller=True))
     problems += readiness.of_file(file, processes, config.node_names())
+    problems += _idle_hooks(session)
     if rolling:
         problems = [problem for problem in problems if problem.where != readiness.CONFIGURATION]
     outcome = "needs_attention" if problems else "done"
     result = {"outcome": outcome, "problems": msgspec.to_builtins(problems), "processes": list(map(_view, processes))}
     session.finish(result, wording.check)
+
+
+def _idle_hooks(session: Session) -> Iterator[Problem]:
+    for name, hook in session.config.hooks.items():
+        can_pause = {"switch", "rehearse"} & set(hook.operations)
+        if not (hook.operations and any(can_pause or when not in ("pause", "resume") for when in hook.when)):
+            fix = "Correct its `when` or `operations`. Only a switch and a rehearsal pause and resume."
+            yield Problem(f"hooks.{name}", "It can never run.", fix)
 
 
 def _view(process: Process) -> Json:

@@ -23,7 +23,7 @@ _max_pause = click.option(
     type=_SECONDS,
     default=60,
     metavar="S",
-    help="Abort rather than refuse writes for longer. [default: 60]",
+    help="Abort rather than refuse writes for longer. Any switch aborts at 60. [default: 60]",
 )
 _drain_timeout = click.option(
     "--drain-timeout-s",

@@ -336,4 +336,4 @@ async def _predict_loss(run: Run, observer: Observer) -> str:
     if status.unprotected_tables:
         cost += f" It would also leave behind all that was written to {', '.join(status.unprotected_tables)}."
     writing = status.writer and status.sites[status.writer].takes_writes
-    return f"{cost} {status.writer} is still taking writes, so that can grow." if writing else cost
+    return f"{cost} If {status.writer} is still taking writes, that can grow." if writing else cost

@@ -1,5 +1,6 @@
 """The operator's `pause` and `resume` hooks, which hold requests from the end of a switch's drain until writes open."""
 
+import contextlib
 from itertools import dropwhile
 from typing import Protocol
 
@@ -7,6 +8,7 @@ from siteswitch.operations.run import Run
 from siteswitch.protocol.messages.moves import Gate, Inherit
 from siteswitch.protocol.operations import HOLD, Moment, Switch
 from siteswitch.runtime import clock
+from siteswitch.runtime.faults import FAULTS
 
 
 class Fire(Protocol):
@@ -15,7 +17,7 @@ class Fire(Protocol):
 
 
 class Pause:
-    def __init__(self, run: Run, order: Switch, fire: Fire, unattended_s: float) -> None:
+    def __init__(self, run: Run, order: Switch, fire: Fire) -> None:
         self._run, self._order, self._fire = run, order, fire
         moments = {when for hook in run.site.config.hooks.values() if "switch" in hook.operations for when in hook.when}
         self._hooked = bool(moments & {"pause", "resume"}) and not run.operation.part_of
@@ -23,7 +25,7 @@ class Pause:
         self._began: float | None = None
         held = [step.seconds for step in dropwhile(lambda step: step.name != HOLD, run.refresh().steps)]
         if held and not any(hook.when == "resume" and hook.succeeded for hook in run.operation.hooks):
-            self._began = clock.now() - unattended_s - sum(held)  # An earlier controller left them held.
+            self._began = clock.now() - (run.left_for_s() or 0) - sum(held)  # An earlier controller left them held.
 
     def call(self, seen_step: str, begun: bool) -> Inherit:
         return Inherit(self._run.operation.id, self._order, seen_step, begun, self._gate)
@@ -31,6 +33,8 @@ class Pause:
     async def begin(self) -> None:
         if self._gate == "wait":
             self._began = clock.now() if self._began is None else self._began
+            with contextlib.suppress(*FAULTS):
+                await self._run.save()  # So that a successor counts the hold.
             held = await self._fire(self._run, ("pause",), limit_s=self._order.max_pause_s / 2)
             self._gate = "open" if held else "shut"
 

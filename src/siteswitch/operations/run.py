@@ -156,8 +156,11 @@ class Run:
         None if that is so long that the operator may have changed their mind, and it must start no move.
         """
         await self.site.journal.survey()
+        return seconds if (seconds := self.left_for_s()) is not None and seconds < LAPSE_S else None
+
+    def left_for_s(self) -> float | None:
         with contextlib.suppress(Unreachable):
-            if (seconds := self._journal_s() - self._left_at) < LAPSE_S:
+            if math.isfinite(seconds := self._journal_s() - self._left_at):
                 return max(seconds, 0)
         return None
 

@@ -32,7 +32,7 @@ async def switch(run: Run, order: operations.Switch, observer: Observer, fire: F
         if not (run.resumed or run.operation.part_of):  # During a way back, writes are down.
             await observer.jobs.await_stop(run, run.site.peer_name)
         # The scribe drains, has the old site fenced, drains the rest and opens the new epoch: see `scribe/handoff.py`.
-        pause = Pause(run, order, fire, unattended_s or 0)
+        pause = Pause(run, order, fire)
         try:
             progress = await follow(run, pause.call, order.drain_timeout_s + order.max_pause_s, pause.begin)
             ended = await _how_it_ended(run, progress, checked)

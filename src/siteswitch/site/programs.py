@@ -22,7 +22,8 @@ def of_hooks(config: Config) -> Iterator[Problem]:
     for name, hook in config.hooks.items():
         try:
             if hook.url:
-                hook.url.reveal()
+                if not hook.url.reveal().lower().startswith(("http://", "https://")):
+                    yield Problem(f"hooks.{name}", "Its `url` has no scheme.", "Begin it with http:// or https://.")
             elif not shutil.which(hook.command[0]):
                 fix = "Install it beside the controllers, and make each argument an item of its own."
                 yield Problem(f"hooks.{name}", f"There is no program {hook.command[0]!r} to run.", fix)

@@ -56,6 +56,13 @@ async def attempt(where: str, what: str, work: Awaitable[object], limit_s: float
     return []
 
 
+def _running(why: str, fix: str) -> StoreError:
+    """The failure of a store that answers, and so needs no starting."""
+    error = StoreError(why)
+    error.fix = fix
+    return error
+
+
 def trial_key(stores: Stores, kind: str, cell: int) -> Key:
     keys = ((kind, f"siteswitch-trial-{number}") for number in itertools.count())
     return next(key for key in keys if stores.shard_index(key) == cell)
@@ -68,7 +75,8 @@ async def try_read(stores: Stores, part: Part, site: SiteState | None) -> None:
         floors, _ = await cell.rows.heads([key])
         least = max(site.marks.get("rows", 0), site.owed(cell.index)) if site else 0
         if site and (floors.tombstones < site.floor or floors.rows < least):
-            raise StoreError("its rows have gone backwards, or are still being copied, and are not yet whole")
+            why = "its rows have gone backwards, or are still being copied, and are not yet whole"
+            raise _running(why, "Wait for this site's auditors to refill them. Their log says if they cannot.")
     elif part.store != "cache":
         await cell.bodies[part.store].get((key, 0))
 
@@ -94,5 +102,5 @@ async def _expect_fence(rows: Rows, shard: int, site: str, state: Callable[[], S
         if not (fault := readiness.of_fence(site, shard, known, extent.epoch, extent.writable)):
             return
         if clock.now() > deadline:
-            raise StoreError(fault)
+            raise _running(fault, "The database runs. See first to any problem of the scribes and the keepers.")
         await asyncio.sleep(0.1)

@@ -11,6 +11,7 @@ _ANSWER_S = 3.0
 _LEFT_OPEN_S = 900.0
 _PUBLISHES = """SELECT EXISTS (SELECT FROM pg_publication p JOIN pg_publication_rel r ON r.prpubid = p.oid
                                WHERE pubname = 'siteswitch' AND pubinsert AND prrelid = to_regclass('revisions'))"""
+_WAITING = " If Patroni holds it back for want of its peer, see the manual's stores.md, under Patroni."
 
 
 async def problems(primary: Database, replica_urls: list[str]) -> list[Problem]:
@@ -21,7 +22,7 @@ async def problems(primary: Database, replica_urls: list[str]) -> list[Problem]:
         Problem(
             primary.name,
             f"A node takes no new connection: {failure}.",
-            failure.fix or "Start it, or make room.",
+            failure.fix or f"Start it, or make room.{_WAITING if len(primary.urls) > 1 else ''}",
             "outage" if url == primary.url else "warning",
         )
         for url, failure in zip(urls, nodes, strict=True)

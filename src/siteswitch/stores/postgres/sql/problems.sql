@@ -39,7 +39,7 @@ SELECT problem, fix FROM s, LATERAL (VALUES
      'Set max_slot_wal_keep_size well below the free space.'),
     (replaceable AND setting->>'synchronous_standby_names' = '',
      'No replica is synchronous, so a failover inside the site can lose acknowledged writes.',
-     'Turn on synchronous_mode and synchronous_mode_strict in Patroni, or set synchronous_standby_names.'),
+     'Start the replica if it is down. Otherwise turn on synchronous_mode and synchronous_mode_strict in Patroni, or set synchronous_standby_names.'),
     ((replaceable OR setting->>'synchronous_standby_names' <> '') AND setting->>'synchronized_standby_slots' = '',
      'synchronized_standby_slots is empty, so the other site can receive a write that a failover here takes back.',
      'Set synchronized_standby_slots to the slot of the synchronous replica.')
