@@ -11,9 +11,11 @@ The guard works in the application's session and transaction, so the database se
 | Grant the functions to the roles that may write a table | A user who may update one column would read whole rows, and one SQL injection would delete any file. Not built. |
 | Read and seal the rows on the harness's own connection | That connection cannot see an open transaction. Not built. |
 | Send a fixed secret with each call | The user can read its own queries in `pg_stat_activity`. Not built. |
-| **A proof: a hash of a secret, the backend, the transaction and the purpose** | Chosen. It costs one query for each commit. |
+| A proof: a hash of a stored secret, the transaction and the purpose | Built first. We overlooked that a role which dumps the database reads the secret too. |
+| Signatures, with only a public key in the database | SQL can check RSA, but every process would need a key, and every commit three signatures. Not built. |
+| **Random proofs for each transaction, whose digests the guard stores on the harness's connection** | Chosen. It costs two queries for each commit. |
 
-The guard reads the secret on the harness's connection. A proof that leaks is of no use once its transaction has ended.
+A proof that leaks is of no use once its transaction has ended.
 
 ## Evidence
 

@@ -9,7 +9,7 @@ import sys
 import asyncpg
 import pytest
 
-from siteswitch.protocol.proofs import Proofs
+from siteswitch.guard.proofs import Proofs
 from siteswitch_lab import configs
 from siteswitch_lab.lab import Lab
 
@@ -170,11 +170,12 @@ async def test_no_setting_hides_a_delete_from_the_guard(app):
             await connection.execute("ROLLBACK")
 
 
-async def test_a_proof_serves_one_purpose_in_one_transaction(app):
+@pytest.mark.parametrize("level", ["READ COMMITTED", "SERIALIZABLE"])
+async def test_a_proof_serves_one_purpose_in_one_transaction(app, level):
     async with app.guard() as opened, session(app, "guest") as connection:
         read = "SELECT siteswitch_tables.rows_to_carry(1, 1, $1)"
         for purpose, between in (("note", "SELECT"), ("read", "ROLLBACK AND CHAIN")):
-            await connection.execute("BEGIN")
+            await connection.execute(f"BEGIN ISOLATION LEVEL {level}")
             proofs = await opened.transactions.proofs(await connection.fetchval("SELECT siteswitch_tables.challenge()"))
             await connection.execute(read, proofs.of("read"))
             await connection.execute(between)
@@ -410,11 +411,18 @@ async def test_a_table_whose_owner_may_not_run_its_checks_is_not_adopted(app):
     assert "its owner may not use" in str(app.must("adopt", outcome="refused"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A role that can dump the database reads the secret.")
 async def test_a_role_that_only_dumps_the_database_cannot_pass_for_the_guard(app):
     await app.sql(app.writer, "ALTER ROLE reporter BYPASSRLS; REVOKE pg_write_all_data FROM reporter")
-    async with session(app, "reporter") as connection:
-        secret = await connection.fetchval("SELECT secret FROM siteswitch_tables.guard_secret")
-        await connection.execute("BEGIN")
-        proofs = Proofs(secret, await connection.fetchval("SELECT siteswitch_tables.challenge()"))
-        assert await attempt(connection, f"SELECT siteswitch_tables.note_files('[]', {proofs.of('note')})") is None
+    async with app.guard() as opened, session(app, "reporter") as connection, connection.transaction():
+        challenge = await connection.fetchval("SELECT siteswitch_tables.challenge()")
+        true, forged = await opened.transactions.proofs(challenge), Proofs(challenge)
+        tables = await connection.fetch(
+            f"SELECT oid::regclass FROM pg_class WHERE relkind = 'r' AND relnamespace{OURS}"
+        )
+        dump = [value for (table,) in tables for row in await connection.fetch(f"TABLE {table}") for value in row]
+        assert true.digests[0] in dump
+        assert str(true.of("note")) not in str(dump)
+        for call in (("expect_proofs($1, $2)", challenge, forged.digests), ("note_files('[]', $1)", forged.of("note"))):
+            with pytest.raises(asyncpg.InsufficientPrivilegeError):
+                async with connection.transaction():
+                    await connection.execute(f"SELECT siteswitch_tables.{call[0]}", *call[1:])

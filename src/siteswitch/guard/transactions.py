@@ -16,7 +16,7 @@ from typing import Any, ClassVar, NamedTuple, TypeVar
 from siteswitch.guard import arguments
 from siteswitch.guard.carrying import OnLoop, Row, Transactions, carry
 from siteswitch.guard.errors import GuardError, InvalidRequest, OutcomeUnknown, Unavailable
-from siteswitch.protocol.proofs import Proofs
+from siteswitch.guard.proofs import Proofs
 from siteswitch.protocol.transactions import MAX_BYTES, MAX_NAMES_BYTES, MAX_ROW_NAME_BYTES, MAX_ROWS, table_of
 from siteswitch.protocol.versions import Version
 from siteswitch.stores.base import SERVER_SQL, Floors

@@ -189,9 +189,6 @@ class Tables:
     async def end_intruders(self) -> list[str]:
         return [user for (user,) in await self.database.fetch(script("intruders"))]
 
-    async def guard_secrets(self) -> dict[str, str]:
-        return {name: secret for name, secret in await self.database.fetch(f"TABLE {_SCHEMA}.guard_secret")}  # noqa: C416
-
     async def install(self) -> None:
         async with self._apart() as database:
             await database.install(_script(*_SCRIPTS), _FORMAT)

@@ -1,25 +1,54 @@
 -- How a function that has the harness's rights checks who calls it.
 
--- The guard works in the application's session, as the application's user. It proves itself by this secret, which it reads
--- on a connection of the harness's own. See protocol/proofs.py.
-CREATE TABLE guard_secret AS SELECT gen_random_uuid()::text AS name, gen_random_uuid()::text AS secret;
+-- The guard works in the application's session, as the application's user. It makes up proofs for each transaction, and
+-- leaves their digests here on a connection of the harness's own. So nothing that can be read or dumped passes for the guard.
+-- See guard/proofs.py.
+CREATE UNLOGGED TABLE proofs (digest bytea PRIMARY KEY, life text NOT NULL, xid xid8 NOT NULL, used_for text);
 
 CREATE FUNCTION challenge() RETURNS text LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
 BEGIN
     IF current_setting('client_min_messages') ~ '^(debug|log)' THEN  -- Such messages can quote a proof.
         SET LOCAL client_min_messages = notice;
     END IF;
-    RETURN (SELECT concat_ws(' ', name, pg_backend_pid(), pg_current_xact_id()) FROM guard_secret);
+    RETURN concat_ws(' ', pg_current_xact_id(), life());
 END $$;
 
--- A proof serves one purpose, in one transaction.
-CREATE FUNCTION expect_guard(purpose text, proof bigint) RETURNS void LANGUAGE plpgsql AS $$
+-- False if the challenge is another server's.
+CREATE FUNCTION expect_proofs(challenge text, digests bytea[]) RETURNS boolean LANGUAGE plpgsql WITH SETTINGS AS $$
+DECLARE
+    asking xid8 := split_part(challenge, ' ', 1);
 BEGIN
-    IF NOT EXISTS (SELECT FROM guard_secret WHERE int8send(proof) = substr(sha256(convert_to(
-        concat_ws(' ', secret, name, pg_backend_pid(), pg_current_xact_id(), purpose), 'UTF8')), 1, 8))
-    THEN
-        RAISE insufficient_privilege USING MESSAGE = 'siteswitch takes this call only from its guard';
+    IF challenge <> concat_ws(' ', asking, life()) THEN
+        RETURN false;
     END IF;
+    SET LOCAL synchronous_commit = off;  -- A proof need not outlast its transaction's server.
+    IF random() < 0.02 THEN
+        DELETE FROM proofs WHERE digest = ANY (ARRAY(
+            SELECT digest FROM proofs WHERE life <> (SELECT life()) OR pg_visible_in_snapshot(xid, pg_current_snapshot())
+            FOR UPDATE SKIP LOCKED));
+    END IF;
+    INSERT INTO proofs SELECT unnest(digests), life(), asking;
+    RETURN true;
+END $$;
+
+-- A proof serves one purpose, in one transaction. Its first use settles what follows the purpose's first word.
+CREATE FUNCTION expect_guard(purpose text, proof bigint) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    given bytea := sha256(convert_to(concat_ws(' ', pg_current_xact_id(), life(), split_part(purpose, ' ', 1), proof), 'UTF8'));
+BEGIN
+    IF current_setting('transaction_isolation') = 'read committed' THEN
+        UPDATE proofs SET used_for = purpose WHERE digest = given AND coalesce(used_for, purpose) = purpose;
+        IF FOUND THEN
+            RETURN;
+        END IF;
+    ELSE
+        BEGIN  -- Its snapshot is older than the proof, but a unique index sees every row. Such a transaction seals nothing.
+            INSERT INTO proofs VALUES (given, life(), pg_current_xact_id());
+        EXCEPTION WHEN unique_violation THEN
+            RETURN;
+        END;
+    END IF;
+    RAISE insufficient_privilege USING MESSAGE = 'siteswitch takes this call only from its guard';
 END $$;
 
 -- Confined code acts for its owner, in whichever session it runs.

@@ -3,8 +3,8 @@ DROP FUNCTION IF EXISTS checked_rows, vet_commit, note(text, text, jsonb), note_
 DROP FUNCTION IF EXISTS run_on(regclass, text, text[], jsonb[]), put_rows(regclass, text[], jsonb[]),
     rewrite(text, text, jsonb, bigint);
 DROP VIEW IF EXISTS foreign_keys;
-DROP TABLE IF EXISTS guard_secret;  -- It outlasts `pg_restore --clean` of an earlier dump.
-CREATE TABLE guard_secret AS SELECT gen_random_uuid()::text AS name, gen_random_uuid()::text AS secret;
+DROP TABLE IF EXISTS proofs;  -- It outlasts `pg_restore --clean` of an earlier dump.
+CREATE UNLOGGED TABLE proofs (digest bytea PRIMARY KEY, life text NOT NULL, xid xid8 NOT NULL, used_for text);
 -- The triggers lose their condition on a setting. One that has been disabled stays so, as evidence.
 DO $$
 DECLARE
