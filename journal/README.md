@@ -26,6 +26,7 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [acknowledging-later](acknowledging-later.md) | A put is acknowledged only once its outcome is safe. |
 | [acknowledgements](acknowledgements.md) | What an answer may claim has one home, which every way in calls. |
 | [safe-reads](safe-reads.md) | A read of adopted rows waits, after its query, until the commits that it can have seen are safe. |
+| [leads-on-deletes](leads-on-deletes.md) | What became of the recorded leads on deletes and takeovers. |
 | [missed-transactions](missed-transactions.md) | A missed transaction is replayed whole or kept whole, and what it deleted is withheld. |
 | [basis](basis.md) | Every write has a basis, and the database refuses whatever crosses a later write. |
 | [releases-do-not-mix](releases-do-not-mix.md) | An upgrade stops the site. |

@@ -14,6 +14,6 @@ We had assumed that nothing says which rows belong together, since that part of 
 
 **How to withhold.** SQL has no "unavailable" for one row. Refusing the tables would stop a site for one conflict. Hiding the row beneath a live head would need a special case in placing, audits, restores and full copies. We tried neither. A tombstone needs none, and the conflict stays open beside it. So a reader does see the delete of a transaction that no longer fits without its other rows, until an operator settles them. We found no way to show less, short of serving the row or refusing the table.
 
-**Later rows that refer to it** are acknowledged writes, so no cascade runs unasked. Their foreign key is broken until the conflict is settled, and it cannot be settled while they remain.
+**Later rows that refer to it** are acknowledged writes, so no cascade runs unasked. Their foreign key is broken until the conflict is settled, and it cannot be settled while they remain. Our first version let that cascade delete rows whose own move to another parent was still a conflict, as an independent check showed. Such a choice is now refused.
 
 **A `DELETE` that matched nothing** may have been meant for a missed row. It leaves a bookmark, which the replay reads once it has locked its tables, so that no such statement is still open. If a table stays locked for 10 s, nothing more is replayed, and the deleted rows are withheld.

@@ -597,6 +597,18 @@ def test_a_transaction_that_a_forced_failover_missed_is_applied_whole_or_not_at_
     assert holds(partial(miss_a_transaction_that_deletes, is_whole_or_absent), Layout())
 
 
+def test_a_missed_delete_stands_though_the_tables_took_no_transaction_until_the_repair(monkeypatch):
+    async def lacks_rows(site):
+        return site.journal.state.sites["east"].standing != "member"
+
+    async def script(world, *cast):
+        assert await miss_a_transaction_that_deletes(lambda deleted, added: deleted.deleted and not added, world, *cast)
+        assert [line.state for line in world.storage.sites["west"].findings()] == ["conflict", "conflict"]
+
+    monkeypatch.setattr("siteswitch.recovery.rejoin.deleted_rows._lacks_rows", lacks_rows)
+    run(script)
+
+
 def test_a_switch_is_aborted_if_a_table_changes_while_it_drains(monkeypatch):
     drain = Approaching.run
 

@@ -35,7 +35,11 @@ async def test_the_other_site_s_deposed_primary_answers_no_call_once_its_success
     await until(has_followed)
 
 
-async def test_a_program_s_own_connections_to_a_deposed_primary_are_ended(make, east):
+LATER = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Connections are ended only once.")
+
+
+@pytest.mark.parametrize("made", ["before", pytest.param("afterwards", marks=LATER)])
+async def test_a_program_s_own_connections_to_a_deposed_primary_are_ended(make, east, made):
     replica = await replica_of(make, east, synchronous=False)
     rows = make.adapter(east.port, replica.port)
     pools = Pools(SimpleNamespace(stores=SimpleNamespace(tables=lambda: rows.tables)))
@@ -51,8 +55,8 @@ async def test_a_program_s_own_connections_to_a_deposed_primary_are_ended(make, 
         assert await rows._primary.lookout.takeover(60)
         await pools.leave_all_but("")
         new.execute("SELECT")
-        with pytest.raises(psycopg.OperationalError):
-            old.execute("SELECT")
+        with psycopg.connect(url(east.port), password=PASSWORD) as later, pytest.raises(psycopg.OperationalError):
+            (old if made == "before" else later).execute("SELECT")
 
 
 async def test_a_call_whose_connection_is_ended_between_its_steps_fails_like_any_other(east, monkeypatch):

@@ -1,19 +1,24 @@
 """Writes the adopted rows that this site missed, and settles what refers to a withheld one. See replaying.sql."""
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import Protocol, cast
+
+import asyncpg
 
 from siteswitch.guard import transactions
 from siteswitch.guard.carrying import Pending, Row, Transactions, carry
-from siteswitch.guard.errors import ConditionFailed
+from siteswitch.guard.errors import ConditionFailed, InvalidRequest
 from siteswitch.guard.writes import Writer
+from siteswitch.protocol.findings import UNSETTLED
 from siteswitch.protocol.keys import Head, Key, Revision
 from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import Version
+from siteswitch.runtime.batcher import batches
 from siteswitch.site import Site
 from siteswitch.stores.base import NotSent
 
 _WRITE_S, _ROW_S = 60.0, 0.01
+_PAGE = 500
 _WITHHELD = "rows withheld through "
 """With a version, the name of a bookmark. It says how many tombstones, up to that version, are no client's deletes."""
 
@@ -56,6 +61,18 @@ async def is_withheld(site: Site, head: Head | None) -> bool:
     return any(0 <= int(through) - head.version < int(count) for through, count in spans)
 
 
+async def expect_no_other_conflict(site: Site, connection: asyncpg.Connection, chosen: Collection[Key]) -> None:
+    """One conflict's cascade or trigger must not decide another, whose stranded write may have moved its row away."""
+    changed = await connection.fetch(
+        "SELECT DISTINCT kind, name FROM siteswitch_tables.pending WHERE xid = pg_current_xact_id() AND what = $1",
+        "changed",
+    )
+    for keys in batches([(kind, name) for kind, name in changed if (kind, name) not in chosen], _PAGE):
+        if waiting := [line.key for line in await site.stores.findings_of(keys) if line.state in UNSETTLED]:
+            kind, name = waiting[0]
+            raise InvalidRequest(f"it would also change {kind} {name!r}. Settle that row's conflict first.")
+
+
 async def release_references(site: Site, writer: Writer, key: Key, *, cascading: bool, dry_run: bool) -> None:
     """Raises `ConditionFailed` if any row would still refer to this deleted one."""
     journal = Transactions(site, writer)
@@ -65,6 +82,7 @@ async def release_references(site: Site, writer: Writer, key: Key, *, cascading:
         async with tables.database.session(_WRITE_S) as connection:
             await transactions.begin(connection)
             await connection.execute("SELECT siteswitch_tables.release_references($1, $2, $3)", *key, cascading)
+            await expect_no_other_conflict(site, connection, [key])
             if cascading and not dry_run:
                 await transactions.commit(connection, lambda step: step(journal))
             else:

@@ -24,6 +24,7 @@ from siteswitch.protocol.versions import Version
 from siteswitch.protocol.voids import is_void
 from siteswitch.recovery.repair.dangling import Mended
 from siteswitch.recovery.repair.means import Means
+from siteswitch.recovery.repair.missed_rows import expect_no_other_conflict
 from siteswitch.recovery.repair.page import Repaired, repair_page
 from siteswitch.recovery.repair.stranded import replay_write
 from siteswitch.replication.losses import set_aside
@@ -118,6 +119,7 @@ async def keep_rows(site: Site, writer: Writer, rows: Mapping[Revision, Version]
             await transactions.begin(connection)
             kept = [(*row.key, b"" if row.deleted else row.data, over) for row, over in rows.items()]
             await connection.execute("SELECT siteswitch_tables.rewrite_all($1, $2, $3, $4)", *zip(*kept, strict=True))
+            await expect_no_other_conflict(site, connection, [row.key for row in rows])
             await transactions.commit(connection, lambda step: step(journal))
     except NotSent as error:
         raise ConditionFailed(str(error)) from error

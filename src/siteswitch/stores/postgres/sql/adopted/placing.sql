@@ -14,7 +14,9 @@ BEGIN
     END IF;
     kind := convert_from(substr(key, 1, position('\x00'::bytea IN key) - 1), 'UTF8');
     IF TG_OP = 'DELETE' OR NEW.last_delete > coalesce(OLD.last_delete, 0)
-        OR NOT starts_with(kind, 'table:') AND NOT (SELECT writable FROM siteswitch.fence)
+        OR NOT starts_with(kind, 'table:') AND (NOT (SELECT writable FROM siteswitch.fence)
+            -- It may be a repair or a conflict's resolution, for which the application evicts nothing.
+            OR NEW.key IN (SELECT l.key FROM siteswitch.losses l WHERE l.key = NEW.key AND NOT released))
     THEN
         INSERT INTO pending VALUES ('removed', kind);
         PERFORM watch();
