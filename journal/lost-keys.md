@@ -31,6 +31,8 @@ None of these was measured.
 
 A link costs a query only if its key is lost, or if its version lies beneath the head and before a failover or a restore. Each recorded loss posts a notice, so that held pages are checked again. Turning the holders' era at each failover would have done that too, but would have rechecked every page.
 
+The simulator's checker and the judge both hold reads to the rule. The checker at first counted a loss from the moment that its row was set aside. Seed 142 pauses a promotion between that and the eviction, while the site is still a standby that may trail. So it now counts from when the writer has listed the loss.
+
 ## What it leaves
 
 A site that goes on alone knows nothing of the writes in its void range, so their keys read as older until the rejoin. No rule can withhold just those: a history in which the other two places took a write, and one in which they did not, leave this site the same disks. Withholding every key would be right, and is what the site does until the operator gives `--accept-missed-deletes`. A witness that returns before the old site has those intents, and they are still read only at the rejoin.

@@ -74,7 +74,7 @@ class Read:
     held: Version = 0
     """The key's head in the site's rows as the read began."""
     set_aside: tuple[Version, ...] = ()
-    """The writes above that head that the site had recorded as lost by then."""
+    """The writes above that head that the site, as the writer, had reported lost by then."""
 
 
 @dataclass
@@ -136,8 +136,7 @@ class Clients:
         world = self._world
         head = world.storage.sites[site].shard(key).head(key)
         read = Read(key, site, world.loop.now, listed_by=listed_by, held=head.version if head else 0)
-        above = at_once(world.storage.sites[site].shard(key).losses_above([(key, read.held)]))
-        read.set_aside = tuple(loss.intent.version for loss in above)
+        read.set_aside = self._known_losses(read)
         self.record.reads.append(read)
         name, told = self._dice.choice(world.named(site, "web")), ""
         try:
@@ -152,6 +151,16 @@ class Clients:
         read.end = world.loop.now
         world.events.reach(f"read {read.outcome}", f"{key[1]} at {name} since {read.start:.4f}: {told}")
         return read
+
+    def _known_losses(self, read: Read) -> tuple[Version, ...]:
+        """A site may trail until it has been promoted, and a loss is recorded in full only once it has its finding."""
+        stores = self._world.storage.sites[read.site]
+        above = at_once((rows := stores.shard(read.key)).losses_above([(read.key, read.held)]))
+        state = self._world.state() if above else None
+        if not (state and state.writer == read.site and state.is_promoted(stores.rows.index(rows))):
+            return ()
+        listed = {line.version for line in stores.findings(each=True) if line.is_loss}
+        return tuple(loss.intent.version for loss in above if loss.intent.version in listed)
 
     async def _send(self, guard: Guard, change: Change) -> Receipt:
         key = str(change.number) if change.idempotent else None
