@@ -11,3 +11,5 @@
 **Cost.** A replay locks its tables against writers until it commits. A later row can refer to a withheld one until that conflict is settled.
 
 **Test.** tests/simulation/test_lost_keys.py and tests/adoption/test_losses.py.
+
+**Still open.** A key that one transaction deletes and inserts again is journaled as an edit. If that transaction no longer fits, the old row is served until its conflict is settled.
