@@ -182,6 +182,23 @@ def test_a_put_that_stays_in_doubt_holds_up_no_conflict_of_a_page_that_lists_it(
     assert offences(partial(list_a_file_whose_put_stays_in_doubt, early)) == []
 
 
+async def list_a_file_whose_replacement_stays_in_doubt(scene):
+    await write(scene.clients, FILE)
+    await asyncio.sleep(2)
+    scene.stall()
+    await write(scene.clients, PAGE, **BARE)
+    async with power_cut_under_a_put(scene, "east", "witness", **BARE):
+        await scene.operator.order(ALONE)
+        await write(scene.clients, PAGE, "west", links=(FILE,))
+    await empty_the_witness(scene)
+    await scene.operator.order(Rejoin("east"))
+    assert states(scene) == {FILE: "open", PAGE: "conflict"}
+
+
+def test_nor_does_a_replacement_that_stays_in_doubt():
+    assert offences(list_a_file_whose_replacement_stays_in_doubt) == []
+
+
 async def list_a_file_whose_early_put_was_in_flight(scene):
     scene.stall()
     lost = await write(scene.clients, PAGE, **BARE)

@@ -34,6 +34,7 @@ class Listing(NamedTuple):
 async def with_whole_links(stores: Stores, listings: Sequence[Listing]) -> list[Finding]:
     """Below its watermark a body is whole unless a finding is open, so only the others are read."""
     broken: set[Link] = set()
+    lost: set[Link] = set()
 
     async def check(cell: Cell, links: list[Link]) -> None:
         try:
@@ -46,12 +47,14 @@ async def with_whole_links(stores: Stores, listings: Sequence[Listing]) -> list[
             # Either choice in the conflict over a key's creation mends the rows that list it, so they stay as they are.
             dead = await dead_links(stores, list(unmet)) if unmet else set()
             broken.update(unmet.keys() - await lost_links(stores, filter(dead.__contains__, unmet)))
-            broken.update(await lost_links(stores, (k for k in links if k.key in unsettled), ["open"]))
+            lost.update(await lost_links(stores, (k for k in links if k.key in unsettled), ["open"]))
         except FAULTS:
             broken.update(links)
 
     await together(check(stores.cells[index], links) for index, links in _by_cell(stores, listings).items())
-    return [listing.finding for listing in listings if broken.isdisjoint(listing.links)]
+    # A listed key may stay in doubt for good, and must not keep a row's own lost write from ending.
+    whole = (listing for listing in listings if broken.isdisjoint(listing.links))
+    return [finding for finding, links in whole if finding.is_loss or lost.isdisjoint(links)]
 
 
 def _by_cell(stores: Stores, listings: Iterable[Listing]) -> dict[int, list[Link]]:
