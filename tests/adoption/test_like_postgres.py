@@ -225,3 +225,15 @@ async def test_adopt_checks_a_foreign_key_by_its_own_operator(app, connect):
     )
     await app.sql(app.writer, "INSERT INTO tags VALUES (1, 'Red', 'a.b'); INSERT INTO uses VALUES (1, 'RED', 'a.b')")
     assert app.must("adopt")["problems"] == []
+
+
+def test_a_failover_loses_no_setval(app, connect):
+    with connect() as client:
+        app.lab.cut("east", "west")
+        client.execute("SELECT setval('orders_id_seq', 900000000)")
+        client.execute("INSERT INTO jobs VALUES (3); SELECT setval('users_id_seq', 900000001, false)")
+    app.lab.cut(app.writer, "witness")
+    app.fail_over()
+    with connect() as client:
+        for table in ("orders", "users"):
+            assert value(client, f"INSERT INTO {table} DEFAULT VALUES RETURNING id") > 900000000

@@ -33,7 +33,7 @@ def duties(site: Site) -> Iterator[tuple[str, Callable[[], Awaitable[None]], flo
         yield "watching the tables' definitions", partial(_watch, site, tables), 0.5
         yield "watching for deferred triggers", partial(_watch_triggers, tables), 0.5
         yield "catching up with adoptions", partial(adoptions.catch_up, site, tables), 0.5
-        yield "following the other site's sequences", partial(adoptions.take_numbers, site), 2
+        yield "following the other site's sequences", partial(adoptions.follow_numbers, site, tables), 2
         yield "following the other site's buckets", partial(_follow_buckets, site), 3
         yield "finishing the changes of files", partial(_finish_file_changes, site, tables), 1
         yield "discarding staged files", partial(_discard_abandoned, site, tables), 1

@@ -17,6 +17,7 @@ from siteswitch.guard import arguments
 from siteswitch.guard.carrying import OnLoop, Row, Transactions, carry
 from siteswitch.guard.errors import GuardError, InvalidRequest, OutcomeUnknown, Unavailable
 from siteswitch.guard.proofs import Proofs
+from siteswitch.protocol.adoptions import Numbers
 from siteswitch.protocol.transactions import MAX_BYTES, MAX_NAMES_BYTES, MAX_ROW_NAME_BYTES, MAX_ROWS, table_of
 from siteswitch.protocol.versions import Version
 from siteswitch.stores.base import SERVER_SQL, Floors
@@ -207,9 +208,11 @@ async def commit(
 ) -> Version:
     """Once it returns, no failover can undo what the transaction has changed, nor what it `has_read`."""
     try:
-        rows, wrote, tried, unverified, actor, deletes, proofs = await _changes(connection, on_loop)
+        rows, wrote, tried, unverified, actor, deletes, proofs, numbers = await _changes(connection, on_loop)
         if deletes := deletes and not migration:
             await on_loop(Transactions.expect_delete)
+        if numbers and not migration:
+            await on_loop(lambda journal: journal.announce_numbers(numbers))
         if tried and not rows and not migration:  # That no row matched is an answer that only the writer can give.
             await on_loop(lambda journal: journal.await_earlier(deletes=deletes))
             await _expect_in_time(connection)
@@ -302,6 +305,8 @@ class _Changes(NamedTuple):
     deletes: bool
     """It may have run a DELETE on an adopted table, whether or not a row matched."""
     proofs: Proofs | None
+    numbers: Numbers
+    """Of the sequences that it has moved, unless its rows carry them."""
 
 
 async def _rows(connection: Any, proofs: Proofs | None) -> Sequence[Row]:
@@ -328,9 +333,10 @@ async def _changes(connection: Any, on_loop: OnLoop) -> _Changes:
         [(challenge,)] = await query(connection, "SELECT siteswitch_tables.hand_over()")
         proofs = await on_loop(partial(Transactions.proofs, challenge=challenge))
     rows = await _rows(connection, proofs)
-    unverified, deletes = "{}", False
+    unverified, deletes, moved = "{}", False, "{}"
     if (wrote or tried) and installed:
-        [(refusal, unverified, deletes)] = await query(connection, "SELECT * FROM siteswitch_tables.vet_commit()")
+        vetted = await query(connection, "SELECT * FROM siteswitch_tables.vet_commit()")
+        [(refusal, unverified, deletes, moved)] = vetted
         if refusal:
             raise Unavailable(refusal)
     elif watched == "on":
@@ -353,7 +359,9 @@ async def _changes(connection: Any, on_loop: OnLoop) -> _Changes:
     if sum(len(name.encode()) for _, name, _ in rows) > MAX_NAMES_BYTES:
         raise InvalidRequest(f"The primary keys of a transaction's rows may have {MAX_NAMES_BYTES >> 20} MiB in all.")
     actor = arguments.actor(actor.decode()) if rows else ""
-    return _Changes(rows, wrote, bool(tried), json.loads(unverified), actor, deletes, proofs)
+    carried = {kind for kind, _, data in rows if data}
+    numbers = {kind: own for kind, own in json.loads(moved).items() if kind not in carried}
+    return _Changes(rows, wrote, bool(tried), json.loads(unverified), actor, deletes, proofs, numbers)
 
 
 def check_name(kind: str, name: str) -> None:

@@ -1,11 +1,23 @@
 """What the journal knows of the adopted tables, since either database may forget it, or be lost before it has told."""
 
+import math
 from collections.abc import Collection, Mapping
 
 from msgspec import Struct, field
 from msgspec.structs import replace
 
 from siteswitch.protocol.versions import Version
+
+Numbers = dict[str, dict[str, int]]
+"""How far sequences have counted, by kind and column."""
+
+
+def ahead(numbers: Numbers, of: Numbers) -> Numbers:
+    higher = {
+        kind: {name: number for name, number in own.items() if number > of.get(kind, {}).get(name, -math.inf)}
+        for kind, own in numbers.items()
+    }
+    return {kind: own for kind, own in higher.items() if own}
 
 
 class Adoptions(Struct, frozen=True, omit_defaults=True):
@@ -19,6 +31,8 @@ class Adoptions(Struct, frozen=True, omit_defaults=True):
     recorded_from: Version = 0
     """Where the first release after 0.5.0 took the journal over. Before that, a bucket may have been given back with
     no record, so its older files may have been deleted there since. It is 0 in an earlier release's state."""
+    numbers: Numbers = field(default_factory=dict)
+    """The sequences that have moved with no row to carry their numbers, until the standby has taken them."""
 
     def recording_from(self, version: Version) -> "Adoptions":
         return replace(self, recorded_from=self.recorded_from or version)
@@ -29,4 +43,8 @@ class Adoptions(Struct, frozen=True, omit_defaults=True):
 
     def amended(self, generation: Version, changed: Mapping[str, bool], verified: Collection[str]) -> "Adoptions":
         left = {kind: rekeyed for kind, rekeyed in self.changed.items() if kind not in verified}
-        return Adoptions(max(self.generation, generation), left | self.news(changed), self.recorded_from)
+        return replace(self, generation=max(self.generation, generation), changed=left | self.news(changed))
+
+    def counted(self, moved: Numbers, taken: Numbers) -> "Adoptions":
+        left = ahead(self.numbers, taken)
+        return replace(self, numbers=left | {k: left.get(k, {}) | own for k, own in ahead(moved, left).items()})

@@ -1,5 +1,6 @@
 """Keeps a database's adoptions in step with the journal's record of them, and with the other site's database."""
 
+import json
 import logging
 from collections.abc import Sequence
 
@@ -31,6 +32,7 @@ async def distrust_migrated(site: Site, state: State) -> None:
         await tables.call("distrust_rekeyed", [kind for kind, rekeyed in changed.items() if rekeyed])
         await tables.distrust_drafts(list(changed), site.config.adopt.patterns)
         await tables.drop_drafts()
+        await tables.call("take_numbers", json.dumps(state.adoptions.numbers))
 
 
 async def announce(site: Site, tables: Tables) -> None:
@@ -53,6 +55,15 @@ async def take_numbers(site: Site) -> None:
     """A database that has gone backwards gets no row back that has since been deleted, and so not its number."""
     if (own := site.stores.tables()) and (theirs := _peer_tables(site)) and await own.installed():
         await own.take_numbers(theirs)
+
+
+async def follow_numbers(site: Site, tables: Tables) -> None:
+    """The journal keeps a sequence's number until the standby has it."""
+    state = site.journal.state
+    if (numbers := state.adoptions.numbers) and state.writer != site.name and await tables.is_upgraded():
+        await tables.call("take_numbers", json.dumps(numbers))
+        await site.journal.amend(NoteTables(site.name, taken=numbers))
+    await take_numbers(site)
 
 
 async def take_final_numbers(site: Site) -> None:

@@ -48,6 +48,25 @@ EXCEPTION WHEN object_not_in_prerequisite_state THEN  -- `setval(..., false)` le
     RETURN ahead > 1 AND pg_sequence_last_value(sequence) IS NULL;
 END $$;
 
+CREATE FUNCTION may_have_set(sequence regclass) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN pg_sequence_last_value(sequence) IS NULL OR currval(sequence) IS NOT NULL;
+EXCEPTION WHEN object_not_in_prerequisite_state THEN
+    RETURN false;
+END $$;
+
+-- As `all_numbers`, for those of the `used` sequences that this session may have moved.
+CREATE FUNCTION moved_numbers(used regclass[]) RETURNS jsonb LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN (
+        WITH own AS MATERIALIZED (
+            SELECT kind, q.name, q.sequence FROM unnest(used) u, LATERAL (SELECT * FROM sequences WHERE sequence = u OFFSET 0) q
+            JOIN adopted USING (relation) WHERE enforced)
+        SELECT coalesce(jsonb_object_agg(kind, numbers), '{}') FROM (
+            SELECT kind, jsonb_object_agg(name, last_number(sequence)) AS numbers FROM own
+            WHERE has_sequence_privilege(caller(), sequence, 'SELECT, USAGE, UPDATE') AND may_have_set(sequence) GROUP BY kind) kinds);
+END $$;
+
 -- Only for the writer. The standby's sequences are ahead by numbers that nobody drew.
 CREATE FUNCTION note_positions(of regclass) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN

@@ -179,9 +179,10 @@ BEGIN
 END $$;
 
 -- The guard calls this in each transaction that has written. Its locks say which tables and sequences it has touched.
--- Returns why it must not commit, if so, `rekeyed` for each of those tables that has changed, and whether it ran a DELETE.
-CREATE FUNCTION vet_commit(OUT refusal text, OUT unverified text, OUT deletes boolean) LANGUAGE plpgsql SECURITY DEFINER
-WITH SETTINGS AS $$
+-- Returns why it must not commit, if so, `rekeyed` for each of those tables that has changed, whether it ran a DELETE,
+-- and `moved_numbers`.
+CREATE FUNCTION vet_commit(OUT refusal text, OUT unverified text, OUT deletes boolean, OUT numbers text)
+LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
 DECLARE
     written regclass[];
     altered regclass[];
@@ -215,6 +216,7 @@ BEGIN
     IF FOUND THEN
         RETURN;
     END IF;
+    numbers := moved_numbers(written || altered);
     PERFORM mend_sequences(a, altered), note_positions(relation) FROM adopted a WHERE enforced AND relation IN (
         SELECT refobjid FROM pg_depend JOIN pg_sequence ON seqrelid = objid
         WHERE classid = 'pg_class'::regclass AND objid = ANY ((written || altered)::oid[])
