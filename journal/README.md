@@ -25,6 +25,7 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [receipts](receipts.md) | A site's own keepers proved that a put was never acknowledged, until the next page replaced that. |
 | [acknowledging-later](acknowledging-later.md) | A put is acknowledged only once its outcome is safe. |
 | [acknowledgements](acknowledgements.md) | What an answer may claim has one home, which every way in calls. |
+| [leads-on-adopted-tables](leads-on-adopted-tables.md) | Three reports that needed no change. |
 | [safe-reads](safe-reads.md) | A read of adopted rows waits, after its query, until the commits that it can have seen are safe. |
 | [leads-on-deletes](leads-on-deletes.md) | What became of the recorded leads on deletes and takeovers. |
 | [missed-transactions](missed-transactions.md) | A missed transaction is replayed whole or kept whole, and what it deleted is withheld. |

@@ -131,6 +131,25 @@ async def test_a_new_writer_that_cannot_know_the_rows_yields_to_the_old_one(app,
     assert await app.agree(look) == right
 
 
+@pytest.mark.parametrize("first", ["standby", "writer"])
+async def test_a_failover_between_two_renames_serves_no_old_value(app, shop, first):
+    table = f"prices_{first}"
+    await shop.create(f"CREATE TABLE {table} (id int PRIMARY KEY, n int)", f"INSERT INTO {table} VALUES (1, 5)")
+    (shop.draft if first == "standby" else shop.ask)(rename := f"ALTER TABLE {table} RENAME n TO price")
+    shop.ask(f"UPDATE {table} SET {'n' if first == 'standby' else 'price'} = 6; INSERT INTO {table} VALUES (2, 7)")
+    shop.fail_over()
+    if first == "writer":
+        with pytest.raises(psycopg.OperationalError, match="under another name"):
+            shop.connect(app.writer)
+        await app.sql(app.writer, rename)
+    assert shop.ask(f"SELECT price FROM {table} ORDER BY id") == [(6,), (7,)]
+    shop.rejoin()
+    if first == "standby":
+        await app.sql(app.standby, rename)
+    app.must("adopt")
+    assert await app.agree(table) == ["(1,6)", "(2,7)"]
+
+
 async def test_the_first_table_of_another_role_is_a_draft_too(app, shop):
     await app.everywhere("CREATE USER clerk PASSWORD 'secret'; GRANT CREATE ON SCHEMA public TO clerk")
     shop.ask("SELECT")
@@ -170,3 +189,12 @@ async def test_a_table_that_was_given_a_key_can_get_one_of_its_own(app, shop):
         app.must("adopt")
     shop.ask("DELETE FROM grants WHERE role = 7")
     assert await app.agree("(SELECT role FROM grants)") == ["(8)"]
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="K183: PostgreSQL has no hidden columns.")
+async def test_an_added_key_does_not_tell_equal_rows_apart(app, shop):
+    await app.everywhere("SET ROLE shop; CREATE TABLE twins (n int)")
+    app.must("adopt", "--add-keys")
+    shop.ask("INSERT INTO twins VALUES (1), (1)")
+    if len(shop.ask("SELECT DISTINCT * FROM twins")) > 1:
+        pytest.fail("The added column shows.")

@@ -46,7 +46,8 @@ BEGIN
         IF c.old_name = c.new_name THEN  -- It was generated, so no head has its values.
             UPDATE drafted SET ambiguous = true WHERE relation = of;
         ELSIF c.old_name IS NOT NULL THEN
-            UPDATE drafted SET dropped = dropped || c.old_name, ambiguous = ambiguous OR c.new_name IS NOT NULL WHERE relation = of;
+            UPDATE drafted SET dropped = dropped || c.old_name, ambiguous = ambiguous OR c.new_name IS NOT NULL,
+                               renamed = jsonb_build_object(c.number, c.old_name) || renamed WHERE relation = of;
         ELSE
             UPDATE drafted SET ambiguous = true WHERE relation = of AND (c.computed OR c.new_name = ANY (dropped));
             SELECT r.image INTO image FROM read_table(format('SELECT NULL::text, %s FROM ', image_sql(of)), of, ' t LIMIT 1') r;
@@ -62,6 +63,20 @@ CREATE FUNCTION initial_values(of regclass) RETURNS jsonb LANGUAGE plpgsql STABL
 BEGIN
     RETURN (SELECT coalesce(jsonb_object_agg(name, initials->number::text), '{}')
             FROM drafted JOIN columns USING (relation) WHERE relation = of AND initials ? number::text AND NOT filled);
+END $$;
+
+-- The heads' images, with each value under the name that a migration has given its column here.
+CREATE FUNCTION with_new_names(of regclass, images jsonb[]) RETURNS jsonb[] LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    old_names jsonb := (SELECT jsonb_object_agg(name, renamed->number::text) FROM drafted JOIN columns USING (relation)
+                        WHERE relation = of AND renamed ? number::text);
+    known text[] := ARRAY(SELECT name FROM columns WHERE relation = of);
+BEGIN
+    RETURN CASE WHEN old_names IS NULL THEN images ELSE ARRAY(
+        SELECT (SELECT image - coalesce(array_agg(value) FILTER (WHERE value <> ALL (known)), '{}')
+                       || coalesce(jsonb_object_agg(key, image->value), '{}')
+                FROM jsonb_each_text(old_names) WHERE image ? value AND NOT image ? key)
+        FROM unnest(images) image) END;
 END $$;
 
 -- Before a failover promotes this site. It is given the kinds that the old writer had changed, and the tables that are

@@ -151,7 +151,8 @@ BEGIN
     BEGIN
         PERFORM put_rows(of, names, images, head_settings(of_kind, names));
         PERFORM expect_read_back(of, names, images);
-        RETURN QUERY SELECT of_kind, name, 'the table lacks the column ' || min(unknown), 'partial', misfit.tried
+        RETURN QUERY SELECT of_kind, name, concat('the table lacks the column ', min(unknown),
+                            CASE WHEN bool_or(NOT image ?& known) THEN ', or has it under another name' END), 'partial', misfit.tried
                      FROM unnest(names, images) r (name, image), jsonb_object_keys(image - known) unknown
                      GROUP BY name;
         RETURN;
@@ -254,7 +255,7 @@ BEGIN
             enabling := silence(of);
             WITH tried AS (DELETE FROM unplaced u USING unnest(names) n WHERE (u.kind, u.name) = (of_kind, n) RETURNING u.*)
             SELECT array_agg(state ORDER BY name) INTO states_before FROM tried;
-            images := ARRAY(SELECT initials || (SELECT head_image(of_kind, name)) FROM unnest(names) name);
+            images := with_new_names(of, ARRAY(SELECT initials || (SELECT head_image(of_kind, name)) FROM unnest(names) name));
             IF (SELECT whole AND NOT copied FROM adopted WHERE kind = of_kind) THEN
                 images := ARRAY(
                     SELECT CASE WHEN EXISTS (SELECT FROM heads WHERE key = key_of(of_kind, r.name) OFFSET 0) THEN r.image
@@ -420,6 +421,10 @@ BEGIN
                                   min(substr(kind, 7))) FROM drafted JOIN adopted USING (relation) WHERE filled);
         gaps := true;
     END IF;
+    -- Under that name the row has an older value, or none. A standby may trail, but a writer may not.
+    gaps := gaps OR (SELECT writable FROM fence) IS TRUE AND EXISTS (
+        SELECT FROM unplaced u WHERE u.problem LIKE '%, or has it under another name'
+        AND NOT EXISTS (SELECT FROM waived w WHERE (w.kind, w.name) = (u.kind, u.name) OFFSET 0));
     IF EXISTS (SELECT FROM forgotten_changes()) THEN
         problem := (SELECT format('its database was restored to before a change to %s was recorded. If it lacks that change, run it there again before `adopt`',
                                   string_agg(DISTINCT substr(kind, 7), ', ')) FROM forgotten_changes());

@@ -84,6 +84,7 @@ CREATE TABLE unplaced (
 );
 CREATE INDEX ON unplaced (tried);
 CREATE INDEX ON unplaced (state, tried);
+CREATE INDEX unplaced_outdated ON unplaced (kind, name) WHERE problem LIKE '%, or has it under another name';
 
 -- The tables that a migration has altered or filled at the standby, since `adopt` last compared them. See drafts.sql.
 CREATE TABLE drafted (
@@ -95,7 +96,9 @@ CREATE TABLE drafted (
     -- If the writer has run the migration too, its rows cannot be told from their heads.
     ambiguous boolean NOT NULL DEFAULT false,
     -- A new column may hold drafts.
-    filled boolean NOT NULL DEFAULT false
+    filled boolean NOT NULL DEFAULT false,
+    -- By number, the name that each renamed column had at first.
+    renamed jsonb NOT NULL DEFAULT '{}'
 );
 
 -- Those of them that an operator has given up on.

@@ -27,7 +27,8 @@ END $$;
 DROP TABLE IF EXISTS drafted;
 CREATE TABLE drafted (
     relation regclass PRIMARY KEY, dropped text[] NOT NULL DEFAULT '{}', initials jsonb NOT NULL DEFAULT '{}',
-    ambiguous boolean NOT NULL DEFAULT false, filled boolean NOT NULL DEFAULT false);
+    ambiguous boolean NOT NULL DEFAULT false, filled boolean NOT NULL DEFAULT false, renamed jsonb NOT NULL DEFAULT '{}');
+CREATE INDEX IF NOT EXISTS unplaced_outdated ON unplaced (kind, name) WHERE problem LIKE '%, or has it under another name';
 DROP FUNCTION IF EXISTS begin_round CASCADE;
 CREATE FUNCTION begin_round() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN END';
 CREATE CONSTRAINT TRIGGER round AFTER INSERT ON pending INITIALLY DEFERRED
