@@ -92,6 +92,17 @@ async def test_nothing_commits_from_the_first_statements_of_a_restore(app):
     assert await app.agree("items") == ["(kept)", "(new)"]
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/restore-undoes-a-constraint.md")
+async def test_a_restore_that_breaks_off_after_only_a_unique_index_is_not_taken_for_a_migration(app):
+    await app.everywhere("CREATE UNIQUE INDEX lowered ON items (lower(name))")
+    async with app.guard() as opened, app.connect() as connection:
+        await app.sql(app.writer, "SET application_name = pg_restore; DROP INDEX lowered")
+        await app.sql(app.standby, "DROP INDEX lowered")
+        with pytest.raises(guard.Unavailable, match="restore"):
+            async with opened.transaction(connection):
+                await connection.execute("UPDATE items SET name = name")
+
+
 async def test_a_table_that_is_made_anew_takes_no_commit(app):
     await app.everywhere("CREATE TABLE remade (id int PRIMARY KEY)")
     app.configure('\n[adopt]\ntables = ["items", "remade"]\n')
