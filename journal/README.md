@@ -192,6 +192,7 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [check-of-carried-puts](check-of-carried-puts.md) | An independent check of carried puts |
 | [check-of-lost-keys](check-of-lost-keys.md) | An independent check of lost keys and missed deletes |
 | [check-of-tables](check-of-tables.md) | An independent check of adopted tables, migrations and restores |
+| [check-of-safe-reads](check-of-safe-reads.md) | An independent check of safe reads and missed transactions |
 | [check-of-takeovers-and-balancers](check-of-takeovers-and-balancers.md) | An independent check of clients under takeovers, and behind balancers |
 | [run-c](full-size/run-c.md) | The whole data and load |
 
