@@ -6,7 +6,7 @@
 
 **Cause.** A link was met by any whole version at or above its own, and held pages heard of no loss.
 
-**Fix.** Links ask [the rule for lost keys](../lost-keys.md), in reads, reports and repairs. Recording a loss posts a notice to the readers. At first a page's own lost edits also waited for such a file, and seed 251 showed them staying open behind a put in doubt.
+**Fix.** Links ask [the rule for lost keys](../lost-keys.md), in reads, reports and repairs. Recording a loss posts a notice to the readers. At first a page's own lost edits also waited for such a file, and seed 251 showed them staying open behind a put in doubt. An independent check then found the page served once its version had ended as replaced by a later lost one, so a link waits for those too.
 
 **Cost.** Such pages answer 503, and the comparison of the stores adds them to the report. After another upload that lasts until the conflict is settled or the page is edited.
 

@@ -38,17 +38,19 @@ def test_a_page_is_unavailable_while_its_files_newest_write_is_lost(ending):
     assert offences(partial(lose_a_listed_files_replacement, ending)) == []
 
 
-async def upload_over_a_lost_link(ending, scene):
+async def upload_over_a_lost_link(ending, scene, *, twice=False):
     scene.stall()
     file = await scene.put(idempotent=True, **BARE)
     await scene.put(PAGE, links=(FILE,))
+    if twice:
+        await scene.put(**BARE)
     async with scene.failed_over():
         other = await (scene.resend(file) if ending == "resent" else scene.put(site="west"))
         assert await scene.shown() == other.version
         assert (await scene.shown(PAGE) == "unavailable") == (ending != "resent")
     await rejoin(scene)
     if ending != "resent":
-        assert (states(scene), await scene.shown(PAGE)) == (["conflict"], "unavailable")
+        assert (states(scene), await scene.shown(PAGE)) == (["removed"] * twice + ["conflict"], "unavailable")
     if ending == "edited":
         await scene.put(PAGE, "west", links=(FILE,))
     elif ending != "resent":
@@ -59,6 +61,10 @@ async def upload_over_a_lost_link(ending, scene):
 @pytest.mark.parametrize("ending", ["current", "stranded", "edited", "resent"])
 def test_another_upload_does_not_meet_a_link_to_a_lost_version(ending):
     assert offences(partial(upload_over_a_lost_link, ending)) == []
+
+
+def test_nor_if_a_later_lost_upload_is_the_conflict():
+    assert offences(partial(upload_over_a_lost_link, "current", twice=True)) == []
 
 
 async def lose_a_creation_but_for_its_parcel(keep, scene):

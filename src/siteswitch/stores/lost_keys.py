@@ -13,7 +13,7 @@ from siteswitch.protocol.findings import UNSETTLED
 from siteswitch.protocol.journal import Intent, Loss
 from siteswitch.protocol.keys import Head, Key, Link, no_head
 from siteswitch.protocol.lost_writes import Case, dossiers, missed_a_delete
-from siteswitch.protocol.versions import epoch_of
+from siteswitch.protocol.versions import Version, epoch_of
 from siteswitch.runtime.tasks import together
 from siteswitch.stores.base import Floors
 from siteswitch.stores.sharded import Stores
@@ -55,12 +55,23 @@ async def _lost_links(stores: Stores, shard: int, links: list[Link], states: Col
     _, found, _, beneath = await rows.read(keys, None)
     heads = {key: found.get(key) or no_head(key) for key in keys}
     links = [link for link in links if heads[link.key].last_delete < link.version]
-    losses = await rows.losses_above([(key, heads[key].version) for key in beneath]) if beneath else []
+    since, unreleased = {key: heads[key].version for key in beneath}, dict[Version, Key]()
     if passed := sorted({link.version for link in links if link.version < heads[link.key].version}):
-        losses += [one for one in await rows.lost(passed) if one.intent.body != heads[one.intent.key].body]
-    puts = await _awaited(stores, shard, losses, heads, states)
-    versions, lost = {put.version for put in puts}, {put.key for put in puts if put.version > heads[put.key].version}
-    return [link for link in links if link.key in lost or link.version in versions]
+        listed = (loss.intent for loss in await rows.lost(passed))
+        unreleased = {put.version: put.key for put in listed if put.body != heads[put.key].body}
+    # A loss is not released while a later one that replaced it is unsettled, and its links wait for that one too.
+    for end in await rows.ends(list(unreleased)) if unreleased else ():
+        del unreleased[end.version]
+    for version, key in unreleased.items():
+        since[key] = min(since.get(key, version), version - 1)
+
+    def differs(put: Intent) -> bool:
+        return put.version > heads[put.key].version or put.body != heads[put.key].body
+
+    losses = [loss for loss in await rows.losses_above(list(since.items())) if differs(loss.intent)] if since else []
+    newest = {put.key: put.version for put in await _awaited(stores, shard, losses, heads, states)}
+    lost = {key for key, version in newest.items() if version > heads[key].version}
+    return [k for k in links if k.key in lost or (k.version in unreleased and k.version <= newest.get(k.key, 0))]
 
 
 async def _awaited(
