@@ -4,6 +4,15 @@ from siteswitch_lab.drills.catalog import DRILLS
 from siteswitch_lab.simulation.layout import ALL, MIXED
 from siteswitch_lab.simulation.run import LOSS_PATH, run_seeds
 
+PREVENTED_BY_CARRYING = (
+    "a lost write",
+    "stranded writes both to replay and to keep as conflicts",
+    "stranded edits and deletes",
+    "twenty writes that exist only at the old site",
+    "rows whose bodies are gone for good",
+    "fifty rows that arrived without their bodies",
+)
+
 
 @pytest.mark.long
 @pytest.mark.parametrize("name", [drill.name for drill in DRILLS if drill.name != "famished-content"])
@@ -15,10 +24,11 @@ def test_the_drill_passes(judged, name, flags):
 @pytest.mark.long
 @pytest.mark.parametrize("name", [drill.name for drill in DRILLS if drill.name != "famished-content"])
 def test_the_drill_passes_with_its_pages_carried(siteswitch, tmp_path, name):
-    """Its files stay bare. The scenario alone may be inconclusive, since carrying prevents some of its losses."""
+    """Its files stay bare. It must bring about all of its scenario but the losses that carrying prevents."""
     _, result = siteswitch("drill", name, "--repair", "--carry-bytes", "8192", "--runs", str(tmp_path))
     left = [promise for promise in result["promises"] if promise["verdict"] in ("fail", "inconclusive")]
     assert {(one["name"], one["verdict"]) for one in left} <= {("scenario", "inconclusive")}, left
+    assert all(doubt.endswith(PREVENTED_BY_CARRYING) for one in left for doubt in one["doubts"]), left
 
 
 @pytest.mark.long

@@ -4,6 +4,8 @@ import itertools
 import random
 import time
 
+from siteswitch.journal.bookmark import Bookmark
+from siteswitch.journal.log import FILE_NAME
 from siteswitch_lab.drills.base import (
     expect_writes,
     findings,
@@ -17,6 +19,7 @@ from siteswitch_lab.judge.trial import Trial
 from siteswitch_lab.judge.workload import key_at
 from siteswitch_lab.link.conditions import COPIED_STORES
 from siteswitch_lab.plan import PRODUCT_ROLES
+from siteswitch_lab.servers import server_for
 
 CATCH_UP_SECONDS = 8
 
@@ -101,6 +104,21 @@ def blackouts(trial: Trial) -> None:
                 time.sleep(2)
             trial.settle()
             expect_writes(trial, "after everything has started again")
+    switch_under_load(trial)
+
+
+def power_cuts(trial: Trial) -> None:
+    """Each place in turn loses power, and then all at once. Their keepers forget that their disks are current."""
+    places = [*trial.target.urls, "witness"]
+    with trial.load():
+        for dark in (*([place] for place in places), places):
+            time.sleep(4)
+            trial.fault("kill", *dark)
+            for keeper in (node for place in dark for node in trial.lab.nodes(place, "keeper")):
+                Bookmark(server_for(trial.lab.folder, keeper).disk / FILE_NAME).erase()
+            trial.fault("start", *dark)
+            trial.settle()
+            expect_writes(trial, f"once {', '.join(dark)} has power again")
     switch_under_load(trial)
 
 

@@ -14,6 +14,7 @@ from siteswitch_lab.judge.record import Step
 from siteswitch_lab.judge.trial import Trial
 from siteswitch_lab.judge.workload import key_at
 from siteswitch_lab.servers.patroni import Patroni
+from siteswitch_lab.waiting import wait_for
 
 _ALONE_SECONDS = 25
 """Longer than a dead leader's key lasts."""
@@ -86,6 +87,27 @@ def database_takeovers(trial: Trial) -> None:
             episode(trial, *sorted(members, key=lambda member: member.node.name != leader))
         _settle(trial, members[0])
     trial.expect(rollbacks() == before, "no database goes backwards")
+    switch_under_load(trial)
+
+
+def restarted_replica(trial: Trial) -> None:
+    """The replica freezes and is restarted, and the primary loses its disk. The operator has the replica lead."""
+    members = [Patroni(trial.lab.folder, node) for node in trial.lab.folder.plan.shard(trial.writer, 0)]
+    with trial.load(file_share=0.15, delete_share=0.15):
+        _settle(trial, members[0])
+        leader = members[0].leader()
+        [name] = [member.node.name for member in members if member.node.name != leader]
+        trial.fault("pause", name)
+        time.sleep(2)
+        trial.fault("kill", leader, name)
+        trial.fault("wipe", leader)
+        trial.fault("start", name)
+        asks = f"patronictl failover --candidate {name}"
+        wait_for(trial.lab.folder, f"{name} to ask for the operator", lambda: asks in trial.lab.log(name).read_text())
+        members[0].control("failover", "--candidate", name)
+        expect_writes(trial, f"once {name} has taken over")
+        trial.fault("start", leader)
+        _settle(trial, members[0])
     switch_under_load(trial)
 
 
