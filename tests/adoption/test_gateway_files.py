@@ -426,6 +426,7 @@ def test_a_redirect_is_stored_and_not_copied(media):
     media.put_object("moved", Body=b"", WebsiteRedirectLocation="/new")
     media.copy_object("moved too", CopySource="media/moved")
     assert [media.head_object(name).get("WebsiteRedirectLocation") for name in ("moved", "moved too")] == ["/new", None]
+    assert code_of(media.put_object, "moved", Body=b"", WebsiteRedirectLocation="nope") == "InvalidRedirectLocation"
 
 
 def test_a_file_gives_the_checksum_of_its_upload_when_asked(media):
@@ -436,7 +437,8 @@ def test_a_file_gives_the_checksum_of_its_upload_when_asked(media):
         return media.head_object(name, ChecksumMode="ENABLED", **options).get("ChecksumSHA256")
 
     media.put_object("summed", Body=b"whole", ChecksumAlgorithm="SHA256")
-    media.copy_object("summed too", CopySource="media/summed")
+    copied = media.copy_object("summed too", CopySource="media/summed")
+    assert copied["CopyObjectResult"]["ChecksumSHA256"] == sha256(b"whole")
     assert checksum("summed") == checksum("summed too") == sha256(b"whole")
     assert checksum("summed", Range="bytes=0-1") is None
     media.complete_multipart_upload("summed", **begin_upload(media, "summed", [b"a", b"b"], ChecksumAlgorithm="SHA256"))

@@ -63,6 +63,14 @@ def with_type(stored: Mapping[str, str]) -> dict[str, str]:
     return {**stored, TYPE: OF_THE_PARTS if is_of_parts else OF_THE_BYTES} if stored else {}
 
 
+def as_fields(stored: Mapping[str, str]) -> dict[str, str]:
+    """As the answer to a copy or a completion has them."""
+    return {
+        "ChecksumType" if name == TYPE else f"Checksum{name.removeprefix(PREFIX).upper()}": text
+        for name, text in with_type(stored).items()
+    }
+
+
 def listed_in(part: Element) -> dict[str, str]:
     """By the names of their headers."""
     fields = {field.tag.rpartition("}")[2]: field.text for field in part if field.text}

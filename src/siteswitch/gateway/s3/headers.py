@@ -55,6 +55,8 @@ def to_store(call: Call) -> dict[str, str]:
     encodings = [one for one in stored.pop("Content-Encoding", "").split(",") if one.strip() not in ("", "aws-chunked")]
     stored |= {"Content-Encoding": ",".join(encodings).strip()} if encodings else {}
     stored |= {name.removeprefix(METADATA): value for name, value in given.items() if name.startswith(METADATA)}
+    if not (stored.get(REDIRECT) or "/").startswith(("/", "http://", "https://")):
+        raise Error(400, "InvalidRedirectLocation", "A redirect must begin with /, http:// or https://.")
     if sum(len((name + value).encode()) for name, value in stored.items()) > _STORED_BYTES:
         raise Error(400, "MetadataTooLarge", f"A file's headers and metadata may have {_STORED_BYTES} bytes.")
     return stored

@@ -113,7 +113,10 @@ class Operations:
                     raise
             if resent:
                 description = await self._files.description_at(call.key, version)
-        return {"ETag": description.etag, "LastModified": timestamp(description.modified)} if description else {}
+        if not description:
+            return {}
+        sums = checksums.as_fields(description.checksums)
+        return {"ETag": description.etag, "LastModified": timestamp(description.modified), **sums}
 
     async def _copy_newest(self, call: Call, once: str | None) -> tuple[Version, Description]:
         for _ in range(_TRIES):
@@ -265,7 +268,7 @@ class Operations:
         name, etag, listed = call.query["uploadId"], etag_of(named), [checksums.listed_in(one) for one in parts]
         once = f"{name} {etag}"
 
-        async def join(upload: Upload) -> None:
+        async def join(upload: Upload) -> Description:
             await self._guard.expect_write()
             chosen, condition = upload.chosen(named), await self._condition(call)
             size = str(sum(len(part.span) for part in chosen))
@@ -281,16 +284,20 @@ class Operations:
             except OutcomeUnknown:
                 upload.in_doubt = etag
                 raise
+            return description
 
         async def complete() -> Fields:
+            description: Description | None
             try:
                 async with self._uploads.to_end(name, call.key, etag) as upload:
-                    await join(upload)
+                    description = await join(upload)
             except (Error, Refused):
-                if self._uploads.is_untried(name) or not await self._guard.earlier_put(*call.key, once):
+                if self._uploads.is_untried(name) or not (version := await self._guard.earlier_put(*call.key, once)):
                     raise
+                description = await self._files.description_at(call.key, version)
+            sums = checksums.as_fields(description.checksums if description else {})
             location = f"{call.request.scheme}://{call.request.host}{quote(call.path)}"
-            return {"Location": location, "Bucket": call.key[0], "Key": call.key[1], "ETag": etag}
+            return {"Location": location, "Bucket": call.key[0], "Key": call.key[1], "ETag": etag, **sums}
 
         return await self._at_length(call, "CompleteMultipartUploadResult", complete())
 
