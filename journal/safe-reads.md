@@ -20,6 +20,7 @@ It does not wait for later ones, which are still making their rows safe and cann
 
 The gateway holds replies in front of the client's socket, up to 1 MiB, so a large result is still streamed. Django waits once for a request's queries, when something is about to leave it.
 A count of rows that an open transaction has changed is not held, since it stands or falls with that transaction's commit.
+At first such a commit waited only if it had changed adopted rows, and errors were judged by their codes alone. An independent check got past both, by a left-out table and by a function's `RAISE`.
 
 ## What is left
 

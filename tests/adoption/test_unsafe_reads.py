@@ -18,15 +18,27 @@ pytestmark = pytest.mark.defaults
 LOOK, PAY = "SELECT title FROM public.wiki_page", "INSERT INTO public.wiki_page VALUES (%s, 'text')"
 JOB = """
 import sys
-from django.db import IntegrityError
+from django.db import IntegrityError, OperationalError, connection
 from siteswitch.guard import Unavailable
+def count(sql):
+    cursor = connection.cursor()
+    for statement in sql.split("; ", "INSERT" in sql):
+        cursor.execute(statement)
+    return cursor.rowcount > 0
 for title in map(str.strip, sys.stdin):
     try:
         print({}, flush=True)
-    except (IntegrityError, Unavailable) as error:
-        print(isinstance(error, IntegrityError), flush=True)
+    except (IntegrityError, OperationalError, Unavailable) as error:
+        print(isinstance(error, IntegrityError) or "55000" in str(error), flush=True)
 """
 WAYS = ("query", "stream", "clash", "block", "block's clash", "request", "job", "job's clash")
+STATEMENTS = {
+    "copy": "CREATE TEMP TABLE {0} (t text); INSERT INTO {0} SELECT title FROM wiki_page WHERE title = '{0}'",
+    "new table": "CREATE TEMP TABLE new_{0} AS SELECT FROM wiki_page WHERE title = '{0}'",
+    "own error": "DO $$BEGIN PERFORM FROM wiki_page WHERE title = '{0}';"
+    "IF FOUND THEN RAISE SQLSTATE '55000'; END IF; END$$",
+}
+WAYS += tuple(f"{whose} {name}" for whose in ("gateway's", "job's") for name in STATEMENTS)
 
 
 def _query(connection, sql, title):
@@ -42,6 +54,15 @@ def _clash(connection, title, block=contextlib.nullcontext):
             connection.execute(PAY, [title])
     except (psycopg.errors.UniqueViolation, psycopg.OperationalError, Unavailable) as error:
         return isinstance(error, psycopg.errors.UniqueViolation)
+
+
+def _count(connection, sql, title):
+    try:
+        cursor = connection.execute(sql.format(title))
+    except psycopg.OperationalError as error:
+        return error.sqlstate == "55000"
+    cursor.nextset()
+    return cursor.rowcount > 0
 
 
 def _block(guard, connection, title):
@@ -106,6 +127,8 @@ def shown(app, django_site):
             partial(_request, django_site.url("east")),
             job("Page.objects.filter(title=title).exists()"),
             job("Page.objects.create(title=title)"),
+            *(partial(_count, proxied(), sql) for sql in STATEMENTS.values()),
+            *(job(f"count({sql!r}.format(title))") for sql in STATEMENTS.values()),
         ]
         with guard.transaction(payer := direct()):
             payer.execute(PAY, ["safe"])

@@ -86,9 +86,4 @@ class Guarded:
     async def commit(self, transaction: Transaction) -> None:
         with counted("commit"):
             journal = self._guard.transactions
-            await transactions.commit(
-                transaction,
-                lambda step: outside(partial(step, journal)),
-                migration=self.drafts,
-                has_read=transaction.has_read,
-            )
+            await transactions.commit(transaction, lambda step: outside(partial(step, journal)), migration=self.drafts)

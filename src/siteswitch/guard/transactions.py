@@ -30,6 +30,8 @@ _AWAIT_REPLICA = """SELECT set_config('synchronous_commit', 'on', true) AS a,
                            set_config('client_min_messages', 'warning', true) AS b,
                            pg_logical_emit_message(true, 'siteswitch', '')::text AS c"""
 """Has the commit wait until the replica holds all that the transaction saw, as `make_durable` in sql/locks.sql does."""
+RAISED = "exec_stmt_raise"
+"""The server's routine behind an error that a function has raised. Whatever its code, it may tell of rows."""
 NOTE_CONSTRAINTS = """SELECT FROM pg_catalog.set_config('siteswitch.constraints', pg_catalog.concat(
     pg_catalog.current_setting('siteswitch.constraints', true), ',',
     pg_catalog.json_build_object('sql', {}::pg_catalog.text, 'path', pg_catalog.current_schemas(true))), true)"""
@@ -217,7 +219,7 @@ async def commit(
             await on_loop(lambda journal: journal.await_earlier(deletes=deletes))
             await _expect_in_time(connection)
             await query(connection, _AWAIT_REPLICA)
-        elif has_read and not rows and not migration:
+        elif (has_read or wrote) and not rows and not migration:
             await on_loop(Transactions.await_seen)
         if (wrote or tried) and not rows and not migration:  # The triggers may have been lost, too.
             await on_loop(Transactions.expect_whole)

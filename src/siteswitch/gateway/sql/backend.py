@@ -12,6 +12,7 @@ from enum import Enum, auto
 from siteswitch.gateway.sql import wire
 from siteswitch.gateway.sql.inbox import PIECE_BYTES
 from siteswitch.gateway.sql.statements import Dialect
+from siteswitch.guard.transactions import RAISED
 
 
 class Client(Enum):
@@ -36,7 +37,7 @@ _LAST_REPLIES = {
 }
 _FLUSH = wire.message(wire.FLUSH)
 _BLIND_ERRORS = (b"25", b"40", b"42", b"55", b"57")
-"""The classes of errors that tell nothing of rows: those of a transaction's state, of syntax, locks and cancels."""
+"""The server's own errors of these classes tell nothing of rows: a transaction's state, syntax, locks, cancels."""
 _TELLS_OF_ROWS = re.compile(rb"SELECT|FETCH|MOVE|CALL|DO|.* 0$")
 """Such tags. The count of a statement that has changed rows holds only if they commit, which waits for all before."""
 _UNCONFIRMED_BYTES = 1 << 20
@@ -235,11 +236,12 @@ class Backend:
 
     def _fail(self, reply: bytes, sink: Sink) -> None:
         self.failed, self.aborted, self.copying = True, True, False
-        self.shows_rows |= not wire.fields(reply)[b"C"].startswith(_BLIND_ERRORS)
+        parts = wire.fields(reply)
+        self.shows_rows |= not parts[b"C"].startswith(_BLIND_ERRORS) or parts.get(b"R") == RAISED.encode()
         if isinstance(sink, list):
             sink.append(reply)
         else:
-            if self.offset and b"P" in (parts := wire.fields(reply)):
+            if self.offset and b"P" in parts:
                 reply = wire.error_of(parts | {b"P": b"%d" % (int(parts[b"P"]) + self.offset)})
             self.complete()
             self.tell(reply)

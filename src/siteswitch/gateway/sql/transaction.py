@@ -39,11 +39,6 @@ class Transaction(Driver):
         self.commit_with: Sequence[bytes] = ()
         """What to send when the guard says COMMIT."""
 
-    @property
-    def has_read(self) -> bool:
-        """Something that is not yet known to be safe."""
-        return self._backend.shows_rows
-
     async def has_written(self) -> bool:
         """Or has tried to. False if one of the client's own requests fails first."""
         backend = self._backend
