@@ -6,8 +6,9 @@
 
 **Cause.** The search for what is not copied looked only at tables.
 
-**Fix.** It finds these too. If `adopt.tables` matches one, `adopt` needs attention and a switch is refused until it is left out. If not, the switch goes ahead and names what has stayed behind, since the operator has not asked for it to be copied.
+**Fix.** It finds these too. Once anything is adopted, a switch is refused for each of them, and for each table that is not adopted, until it is in `leave_out`. If `adopt.tables` matches one, `adopt` needs attention too.
+The first fix refused only for what a pattern matched, so a table that the operator had overlooked still stayed behind. With nothing adopted, the switch goes ahead and names them.
 
 **Cost.** Such a deployment must add them to `leave_out`.
 
-**Test.** `test_what_cannot_be_copied_is_named_and_refuses_a_switch_unless_it_is_left_out` in tests/adoption/test_left_out.py.
+**Test.** `test_what_cannot_be_copied_is_named_and_refuses_a_switch_unless_it_is_left_out`, and the test after it, in tests/adoption/test_left_out.py.

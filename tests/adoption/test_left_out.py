@@ -53,3 +53,13 @@ async def test_what_cannot_be_copied_is_named_and_refuses_a_switch_unless_it_is_
     shop.configure('\n[adopt]\ntables = ["*"]\nleave_out = ["log", "pg_largeobject", "t*"]\n')
     shop.must("adopt")
     assert f"{names} has stayed behind" in shop.switch()["reason"]  # The nodes' own files leave nothing out.
+
+
+async def test_what_no_pattern_names_refuses_a_switch_too(shop):
+    await shop.everywhere("CREATE TABLE extras (id int PRIMARY KEY); CREATE SEQUENCE extra_numbers")
+    shop.configure('\n[adopt]\ntables = ["orders", "items*"]\nleave_out = ["log", "pg_largeobject", "t*"]\n')
+    shop.must("adopt")
+    assert "leave extra_numbers, extras behind" in shop.must_refuse("switch", "--to", shop.standby)
+    shop.configure('\n[adopt]\ntables = ["orders", "items*"]\nleave_out = ["*"]\n')
+    shop.must("adopt")
+    shop.switch()

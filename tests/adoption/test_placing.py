@@ -38,7 +38,7 @@ SCHEMA = f"""
 @pytest.fixture(scope="module", autouse=True)
 def _adopted(app):
     asyncio.run(app.everywhere(SCHEMA))
-    app.configure('\n[adopt]\ntables = ["app_*"]\n')
+    app.configure('\n[adopt]\ntables = ["app_*"]\nleave_out = ["log", "sold"]\n')
     app.must("adopt")
 
 

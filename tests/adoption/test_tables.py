@@ -31,7 +31,7 @@ ODD = '"Odd ""name"" %s"'
 MIGRATED = f"""{SCHEMA}; ALTER TABLE posts DROP length, ADD stars int NOT NULL, ADD luck float8 DEFAULT random();
     ALTER TABLE posts RENAME words TO body"""
 TABLES = "users", "posts", ODD
-ADOPT = '\n[adopt]\ntables = ["users", "post*", "Odd*"]\n'
+ADOPT = '\n[adopt]\ntables = ["users", "post*", "Odd*"]\nleave_out = ["log"]\n'
 REFUSED = pytest.raises(asyncpg.InsufficientPrivilegeError, match="siteswitch refuses")
 
 

@@ -76,6 +76,8 @@ class Layout(Struct):
     """The tables whose values or rules may have changed since `adopt` compared them."""
     uncopied: list[str] = field(default_factory=list)
     """What holds data and is no table: materialized views, sequences that no column owns, and `pg_largeobject`."""
+    unprotected: list[str] = field(default_factory=list)
+    """Those, and the tables that are not adopted."""
 
     @property
     def protected(self) -> set[str]:
@@ -133,6 +135,19 @@ def left_behind(layouts: Collection[Layout], patterns: Collection[str]) -> Itera
         )
 
 
+def _unnamed(layout: Layout, patterns: Collection[str]) -> Iterator[str]:
+    """What a switch would leave behind, though the operator has neither asked for it nor left it out."""
+    if names := [
+        name
+        for name in layout.unprotected
+        if not (layout.is_meant(name, patterns) or is_left_out(name, patterns) or is_left_out(name, layout.patterns))
+    ]:
+        yield (
+            f"A switch would leave {', '.join(names)} behind. Add each table to `adopt.tables`, and put whatever each "
+            "site keeps for itself in `adopt.leave_out`. Then run `adopt`."
+        )
+
+
 def divergences(layouts: Mapping[str, Layout], patterns: Sequence[str], leaving: str = "") -> list[str]:
     """Each way in which the sites' tables differ or may come to, with its fix.
 
@@ -163,4 +178,6 @@ def divergences(layouts: Mapping[str, Layout], patterns: Sequence[str], leaving:
     if bare := set().union(*(layout.forgotten(patterns) for layout in layouts.values())) - protected:
         found.append(f"Nothing protects {', '.join(sorted(bare))} yet. Run `adopt`, or correct `adopt.tables` first.")
     found += left_behind(layouts.values(), patterns)
+    if leaving:
+        found += _unnamed(layouts[leaving], patterns)
     return list(dict.fromkeys(found))

@@ -379,7 +379,7 @@ class Tables:
             [(layout.patterns, released, unwatched)] = await self.database.fetch(sql)
             layout.released, layout.unwatched = set(map(table_of, released)), set(map(table_of, unwatched))
             layout.changed = set(map(table_of, await self.changed()))
-            layout.uncopied = await self.unprotected(tables_too=False)
+            layout.uncopied, layout.unprotected = await self.unprotected(tables_too=False), await self.unprotected()
         return layout
 
     async def changed(self) -> dict[str, bool]:
