@@ -151,7 +151,9 @@ def no_lease_after_the_query(patch):
 
 
 def no_new_era(patch):
+    """Each loss also posts a notice, which would stand in for the era."""
     patch(Holder, "_turns_era", lambda *_: False)
+    patch("siteswitch.replication.losses.doubt_keys", lambda *_: asyncio.sleep(0))
 
 
 def no_notice_from_readers(patch):

@@ -99,7 +99,9 @@ async def _awaited(
         head = heads[put.key]
         if finding.state == "conflict" and put.version > head.version:
             is_older = put.basis and (not put.origin or put.first_version < head.version)
-            if is_older or missed_a_delete(Case(finding, None, None, head, None), voids):
+            # Only a delete contests a known commit above the head, and its void may be on record at the other site.
+            is_contested = finding.finding == "lost" and head.last_delete
+            if is_older or is_contested or missed_a_delete(Case(finding, None, None, head, None), voids):
                 return True
         return finding.state not in states
 
