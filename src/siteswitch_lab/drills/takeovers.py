@@ -108,6 +108,8 @@ def restarted_replica(trial: Trial) -> None:
         expect_writes(trial, f"once {name} has taken over")
         trial.fault("start", leader)
         _settle(trial, members[0])
+    # What the primary committed while its replica was frozen went with its disk.
+    trial.require(trial.command("reconcile", "--give-up-on", trial.standby), "done")
     switch_under_load(trial)
 
 
