@@ -1,7 +1,8 @@
 """Which of the adopted rows that a site missed belong together."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from itertools import pairwise
 
 from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Head, Key, Revision
@@ -44,7 +45,17 @@ class Missed:
         return bool(self.revision) and self.over < self.version and (may_add or self.is_served)
 
 
-def wholes(missed: Sequence[Missed], transactions: Iterable[Sequence[Intent]]) -> list[list[Missed]]:
+def wholes(
+    missed: Sequence[Missed], transactions: Sequence[Sequence[Intent]], void_ends: Iterable[Version]
+) -> Iterator[list[Missed]]:
+    """Each failover's apart, so that the conflicts which an earlier one has left hold nothing back."""
+    for start, end in pairwise([0, *sorted(void_ends)]):
+        own = [rows for rows in transactions if start <= rows[0].version < end]
+        if some := [one for one in missed if start <= one.version < end]:
+            yield from _wholes(some, own)
+
+
+def _wholes(missed: Sequence[Missed], transactions: Iterable[Sequence[Intent]]) -> list[list[Missed]]:
     """The smallest sets that split no transaction, oldest first. One that lacks a part is left out.
 
     Transactions that share a row go together, since the later one's values build on the earlier one's. If any row's

@@ -52,7 +52,7 @@ async def apply_deleted_rows(site: Site, state: State) -> list[Key]:
     transactions = await voided_transactions(site, state, voids, {one.version for one in missed})
     fitting = [
         whole
-        for whole in wholes(missed, transactions)
+        for whole in wholes(missed, transactions, {below for _, below in voids})
         if all(one.can_be_replayed(may_add=may_add and not one.is_conflict) for one in whole)
         and (any(one.is_undead for one in whole) or not any(one.is_conflict for one in whole))
     ]
