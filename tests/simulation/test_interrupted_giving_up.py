@@ -41,7 +41,7 @@ async def take_over(change, world, clients, faults, operator):
 
     with patch.object(reconcile, "verify_now", die):
         await operator.order(Reconcile(give_up_on="west"), 4)
-    changes = {"away": faults.stopped("west"), "late": patch.object(run, "_LAPSE_S", 1)}
+    changes = {"away": faults.stopped("west"), "late": patch.object(run, "LAPSE_S", 1)}
     with changes.get(change, contextlib.nullcontext()):
         await asyncio.sleep(3)
         world.start(CONTROLLER)
