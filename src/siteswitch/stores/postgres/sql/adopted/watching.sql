@@ -171,7 +171,7 @@ BEGIN
 END $$;
 
 -- Whether this transaction has taken a value out of one of these columns, which are as a description's `follows` lists them.
-CREATE FUNCTION changes_any(keys jsonb) RETURNS boolean LANGUAGE plpgsql STRICT AS $$
+CREATE FUNCTION changes_any(keys jsonb) RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
     RETURN keys <> '[]' AND EXISTS (
         SELECT FROM changed() c JOIN jsonb_to_recordset(keys) k (parent text, key text) ON parent = relation_of(c.kind)::text
