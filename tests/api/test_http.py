@@ -26,6 +26,14 @@ def test_every_described_route_needs_a_token_and_every_action_an_operator(pair):
     assert pair.east.operations == {}
 
 
+@pytest.mark.parametrize("path", ["/api/report/findings", "/api/report/export"])
+def test_a_report_lists_conflicts_only_to_an_operator(pair, path):
+    pair.east.lose(["Contested"], state="conflict")
+    assert "Contested" in str(pair.call(f"{path}?operation=f1")[2])
+    assert "Contested" not in str(pair.call(f"{path}?operation=f1", token="look")[2])
+    assert pair.call(f"{path}?operation=f1&state=conflict", token="look")[0] == 403
+
+
 def test_a_plain_post_returns_the_ended_operation_as_the_command_does(pair):
     status, _, answer = pair.call("/api/switch", {"to": "west"})
     assert (status, answer["outcome"], answer["who"]) == (200, "done", "oncall")
