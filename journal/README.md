@@ -188,6 +188,7 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [check-as-a-user](check-as-a-user.md) | An independent check as a new user and an operator |
 | [long-checks](long-checks.md) | How far the drills and the earlier bugs' scripts got |
 | [changed-tests-of-0.6.0](changed-tests-of-0.6.0.md) | Which changed tests are as strict, and which are not |
+| [changed-tests-of-0.6.1](changed-tests-of-0.6.1.md) | The same for 0.6.1 |
 | [steady-ci](steady-ci.md) | Two pools of tests, on separate cores |
 | [check-of-carried-puts](check-of-carried-puts.md) | An independent check of carried puts |
 | [check-of-lost-keys](check-of-lost-keys.md) | An independent check of lost keys and missed deletes |
