@@ -648,3 +648,52 @@ def test_a_small_put_in_a_stall_must_be_listed_if_it_went_bare(bare):
         run.write("victim", bare=bare)
 
     assert failures(Run().play(before_failover=stall)) == ({"complete_report": VICTIM} if bare else {})
+
+
+def close_as_unavailable(run):
+    for call in run.calls:
+        if (call.phase, call.key) == ("closing", "victim"):
+            call.status, call.version = 503, NO_VERSION
+
+
+def leave_a_conflict(run, key):
+    run.old, run.new = run.shown[key], run.write(key)
+    run.list(run.new, "lost", "conflict")
+    run.conflict(run.new)
+    run.shown[key] = run.old
+
+
+@pytest.mark.parametrize("lists_it", [True, False])
+def test_a_page_may_wait_only_for_a_conflict_over_the_version_that_it_lists(lists_it):
+    def lose_the_file(run):
+        leave_a_conflict(run, "File")
+        if lists_it:
+            run.write("victim", media=("File",))
+
+    verdicts = Run().play(
+        before_switch=lambda run: run.write("victim", media=("File",)),
+        before_failover=lose_the_file,
+        after_failover=lambda run: run.write("File"),
+        at_the_end=close_as_unavailable,
+    )
+    assert failures(verdicts) == ({} if lists_it else {"sites_agree": VICTIM})
+
+
+@pytest.mark.parametrize("answer", ["right", "stale", "absent"])
+def test_discarding_the_write_that_withheld_a_key_uncovers_the_one_before(answer):
+    def discard(run):
+        close_as_unavailable(run)
+        options = "--version", show_version(run.new.version), "--keep", "current"
+        run.step("command", "conflicts", "resolve", "page", "victim", *options, outcome="done")
+        source = run.seeded["victim"] if answer == "stale" else run.old
+        fields = {"status": 404, "version": NO_VERSION} if answer == "absent" else {}
+        for site in ("east", "west"):
+            run.read("victim", source, site=site, phase="resolved", **fields)
+
+    verdicts = Run().play(
+        before_switch=lambda run: run.write("victim"),
+        before_failover=lambda run: leave_a_conflict(run, "victim"),
+        after_failover=lambda run: run.write("victim", status=NO_ANSWER),
+        at_the_end=discard,
+    )
+    assert failures(verdicts) == ({} if answer == "right" else {"sites_agree": VICTIM})

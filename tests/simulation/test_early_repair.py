@@ -196,7 +196,7 @@ def test_it_writes_nothing_that_would_turn_an_unseen_edit_into_a_conflict():
     check(change_the_renderer_beneath_an_unseen_edit, witness=False)
 
 
-async def lose_an_edit_above_a_dangling_page(world, clients, faults, operator):
+async def lose_an_edit_above_a_dangling_page(by_read, world, clients, faults, operator):
     operator.repairs_at_once = True
     await asyncio.sleep(2)
     world.kill("west-auditor-0")
@@ -210,7 +210,8 @@ async def lose_an_edit_above_a_dangling_page(world, clients, faults, operator):
                 await operator.order(Failover("west"))
                 await asyncio.sleep(3)
                 assert await served(clients, PAGE) == "unavailable"
-                await asyncio.sleep(0.5)  # As long as a read would wait for a body that it can serve.
+                if by_read:
+                    await asyncio.sleep(0.5)  # As long as a read would wait for a body that it can serve.
                 assert beneath_the_loss(world, "west", PAGE) == older
                 assert states(world) == {PAGE: "open"}
 
@@ -218,4 +219,4 @@ async def lose_an_edit_above_a_dangling_page(world, clients, faults, operator):
 @pytest.mark.parametrize("without", [(early_repair._CellRepair, "look"), (ReadRepair, "restore")], ids=["read", "pass"])
 def test_a_key_whose_newest_edit_is_lost_gets_back_the_body_of_the_one_before(without, monkeypatch):
     monkeypatch.setattr(*without, lambda *_: asyncio.sleep(0, []))
-    check(lose_an_edit_above_a_dangling_page)
+    check(partial(lose_an_edit_above_a_dangling_page, ReadRepair not in without))

@@ -151,9 +151,7 @@ def no_lease_after_the_query(patch):
 
 
 def no_new_era(patch):
-    """Each loss also posts a notice, which would stand in for the era."""
     patch(Holder, "_turns_era", lambda *_: False)
-    patch("siteswitch.replication.losses.doubt_keys", lambda *_: asyncio.sleep(0))
 
 
 def no_notice_from_readers(patch):
@@ -495,6 +493,8 @@ LAYOUTS = {
 def test_a_promise_holds_with_its_safeguard_and_breaks_without(monkeypatch, request, remove, script, promise):
     if remove in (no_spare_node_is_heard, no_primary_behind_the_cache):
         request.getfixturevalue("renewing_all")
+    if remove is no_new_era:  # Each loss also posts a notice, which would stand in for the era.
+        monkeypatch.setattr("siteswitch.replication.losses.doubt_keys", lambda *_: asyncio.sleep(0))
     layout = LAYOUTS.get(script, Layout())
     assert run_script(script, layout).offences == []
     remove(monkeypatch.setattr)

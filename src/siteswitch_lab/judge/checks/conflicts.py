@@ -4,7 +4,7 @@ import math
 
 from siteswitch_lab.judge.checks.lost_keys import awaits_a_choice, listed_conflicts
 from siteswitch_lab.judge.history import History, KeyHistory
-from siteswitch_lab.judge.record import Call, Key, Step, parse_version, show_version
+from siteswitch_lab.judge.record import NO_VERSION, Call, Key, Step, parse_version, show_version
 from siteswitch_lab.judge.verdicts import REPAIR, Ledger
 
 
@@ -30,6 +30,17 @@ def _shown(read: Call) -> tuple[int, int, int]:
     return read.status, read.version, read.write
 
 
+def _wrongly_uncovered(history: History, key_history: KeyHistory, after: Call, discarded: int) -> str:
+    if (write := key_history.writes.get(after.write)) and discarded in write.versions:
+        return "the key is the stranded write"
+    key, opening = key_history.key, key_history.opening
+    kept = [c.version for c in key_history.acknowledged if history.loss_admitted_from(key, c.version) == math.inf]
+    floor = max(kept, default=opening.version if opening and opening.status == 200 else NO_VERSION)
+    if after.version >= floor or (after.status == 404 and key_history.may_be_absent(floor, after.end)):
+        return ""
+    return f"the key is older than {show_version(floor)}, which was not lost"
+
+
 def _wrong(history: History, key_history: KeyHistory, step: Step) -> str:
     options, outcome = dict(zip(step.args[3::2], step.args[4::2], strict=True)), step.result.get("outcome")
     before = max((read for read in key_history.reads if read.end < step.start), key=lambda read: read.sent)
@@ -53,8 +64,7 @@ def _wrong(history: History, key_history: KeyHistory, step: Step) -> str:
         if after.status == 503:
             return "" if awaits_a_choice(history, key_history.key, _left(history)) else "the key is still unavailable"
         if options["--keep"] == "current":
-            write = key_history.writes.get(after.write)
-            return "the key is the stranded write" if write and stranded in write.versions else ""
+            return _wrongly_uncovered(history, key_history, after, stranded)
     if outcome == "refused" or options["--keep"] == "current":
         return "" if _shown(after) == _shown(before) else "the key changed"
     # A write that nobody saw under that version can only be told from those that were seen under others.

@@ -61,8 +61,13 @@ def awaits_a_choice(history: History, key: Key, conflicts: dict[Key, set[int]]) 
 
 
 def _waits_for(history: History, page: Call, file: Key, conflicts: dict[Key, set[int]]) -> bool:
-    """An edit that began after a later write of the file was acknowledged lists that one."""
+    """An edit that began after a later write of the file was acknowledged lists that one, and one that ended before
+    any write that can have been lost lists an earlier one. Those wait only while the file itself does."""
     if file not in conflicts or file not in history.keys:
         return False
     later = (call.end for call in history.keys[file].acknowledged if call.version > max(conflicts[file]))
-    return page.start <= min(later, default=math.inf)
+    writes = [write for write in history.keys[file].writes.values() if not write.refused]
+    lost = (w for w in writes if not w.versions or history.loss_admitted_from(file, min(w.versions)) < math.inf)
+    ended = page.end if page.method == "GET" or page.acknowledged else math.inf
+    lists_it = min((w.began for w in lost), default=math.inf) < ended and page.start <= min(later, default=math.inf)
+    return lists_it or awaits_a_choice(history, file, conflicts)
