@@ -493,7 +493,7 @@ LAYOUTS = {
 def test_a_promise_holds_with_its_safeguard_and_breaks_without(monkeypatch, request, remove, script, promise):
     if remove in (no_spare_node_is_heard, no_primary_behind_the_cache):
         request.getfixturevalue("renewing_all")
-    if remove is no_new_era:  # Each loss also posts a notice, which would stand in for the era.
+    if remove in (no_new_era, no_heed_of_a_restored_shard):  # The notice that each loss posts would stand in for them.
         monkeypatch.setattr("siteswitch.replication.losses.doubt_keys", lambda *_: asyncio.sleep(0))
     layout = LAYOUTS.get(script, Layout())
     assert run_script(script, layout).offences == []
