@@ -179,8 +179,9 @@ async def time_puts(trips, scene):
     first = await scene.put()
     puts = [await scene.put(condition=Condition(one_of=(first.version,))), await scene.put(**BARE), await scene.put()]
     await scene.operator.order(Switch("west"))
-    puts.append(await scene.put(site="west", idempotent=True))
-    assert [int((put.end - put.start) / 0.25) for put in puts] == [2, 2, trips, trips]
+    # A process's first put after a move also waits until the old writer's readers have heard of it.
+    puts += [await scene.put(site="west", idempotent=True) for _ in range(2)]
+    assert [int((put.end - put.start) / 0.25) for put in puts] == [2, 2, trips, 2, trips]
 
 
 @pytest.mark.parametrize(("early", "trips"), [(True, 1), (False, 2)])
