@@ -12,10 +12,11 @@ An independent review named ten places where a check had become easier, and four
 | No ambush followed a refusal. | One does, on dice of its own. |
 | An unfinished comparison skipped the planted losses, and nobody edited while caches filled. | The first is inconclusive. Edits go on while they fill after the rejoin. |
 | `famished-content` excused every promise. | It excuses only its scenario. |
+| The simulator let a page be served while its lost file was a conflict. | The page is now unavailable. |
+| Carried drills accepted any inconclusive scenario. | Only six named premises, each a loss that carrying prevents, may go unmet. |
+| No drill rebooted a keeper, or restarted a frozen replica, under load. | `power-cuts` and `restarted-replica` do. [Their runs](long-checks-of-0.6.1.md) are few. |
+| The marks of seeds 60820 and 60937 accepted any offence. | Their bug is fixed, and they must pass. |
 
 Still eased:
 
-- The simulator lets a page be served while its lost file is a conflict.
 - Most folders of tests run only with bare puts and no early repair. A test that is marked `defaults` has both.
-- No drill restarts a frozen replica or reboots a keeper under load, and carried drills accept an inconclusive scenario.
-- The marks of seeds 60820 and 60937 accept any offence. Both pass now, probably because timings have shifted, so they fail in `make drills` as unexpected passes.

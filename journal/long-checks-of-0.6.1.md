@@ -1,0 +1,23 @@
+# The long checks of 0.6.1
+
+They have not been run whole. These ran on 3391a074, beside eight other labs, and each began only while the machine's load allowed. It seldom did: the host took up to half of the processor.
+
+| Check | Ran | Result |
+| --- | --- | --- |
+| The bugs' scripts | 20 of 257 | 19 hold. K128's showed its bug, which was fixed later. |
+| Drills with carried pages | 7 of 57 | Six pass. `expired-tombstones` failed at a load of 156: deleted content had not left the writer in time. It is untraced. |
+| Seeds from 710000, with `--carry all --repair` | At least 561 | Four fail, as below. |
+
+| Seed | Offence | Trace |
+| --- | --- | --- |
+| 710242 | `custody` | A put got no answer, and its database was then restored to before it. No site has its row, and its finding ends as never acknowledged. The checker counts that end as dropping a stranded write. We have not changed the checker. |
+| 710288 | `progress` | Early puts that never committed stay `maybe_lost` until a give-up, after keepers at two places were emptied. |
+| 710364 | `progress` | The same, for two that were in flight when a database restarted, with power cuts at all three places. |
+| 710560 | `progress` | A rejoin leaves two findings open. It is untraced. |
+
+## The new drills
+
+`power-cuts` passed its one run, at the defaults. `restarted-replica` failed twice while it was being written:
+
+- Its first form expected a write with no answer, but a frozen replica is dropped within a second. Its switch was also refused, at a load of 160, because Garage did not answer.
+- Its second form wiped the primary, and 66 lost writes were listed and stayed unavailable. It lacked the operator's give-up, which it now has.
