@@ -88,7 +88,7 @@ async def count_the_hold_that_nobody_tended(world, clients, faults, operator, di
     if not (switch := await order):  # The operator has stopped waiting.
         await asyncio.sleep(10)
         [switch] = await world.ask("west-controller-0", world.services["west-controller-0"].history(1), 10)
-    assert switch.write_pause_seconds == pytest.approx(held_s, abs=0.5, rel=0.02)  # The clocks drift.
+    assert switch.write_pause_seconds == pytest.approx(held_s, abs=0.5)
     world.config.hooks.clear()
 
 
@@ -100,6 +100,11 @@ async def count_a_hold_of_six_minutes(world, clients, faults, operator):
     world.kill("east-controller-0")
     await count_the_hold_that_nobody_tended(world, clients, faults, operator, away_s=360)
     world.start("east-controller-0")
+
+
+def test_a_hold_is_counted_though_its_controller_stays_away_for_six_minutes(monkeypatch):
+    monkeypatch.setattr("siteswitch_lab.simulation.world._DRIFT", 0)  # It would add up to seconds.
+    assert run_script(count_a_hold_of_six_minutes, Layout()).offences == []
 
 
 async def rehearse_a_slow_release(world, clients, faults, operator):
@@ -209,7 +214,6 @@ async def rehearse_a_failing_hook(world, clients, faults, operator):
         rehearse_a_failing_hook,
         rehearse_a_slow_release,
         count_a_hold_that_had_just_begun,
-        count_a_hold_of_six_minutes,
         lose_a_rehearsal_s_controller,
         lose_the_new_site_before_it_releases,
         lose_touch_with_a_rehearsal,
