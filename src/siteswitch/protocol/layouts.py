@@ -178,6 +178,6 @@ def divergences(layouts: Mapping[str, Layout], patterns: Sequence[str], leaving:
     if bare := set().union(*(layout.forgotten(patterns) for layout in layouts.values())) - protected:
         found.append(f"Nothing protects {', '.join(sorted(bare))} yet. Run `adopt`, or correct `adopt.tables` first.")
     found += left_behind(layouts.values(), patterns)
-    if leaving:
+    if leaving and protected:
         found += _unnamed(layouts[leaving], patterns)
     return list(dict.fromkeys(found))
