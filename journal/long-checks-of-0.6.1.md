@@ -20,4 +20,11 @@ They have not been run whole. These ran on 3391a074, beside eight other labs, an
 `power-cuts` passed its one run, at the defaults. `restarted-replica` failed twice while it was being written:
 
 - Its first form expected a write with no answer, but a frozen replica is dropped within a second. Its switch was also refused, at a load of 160, because Garage did not answer.
-- Its second form wiped the primary, and 66 lost writes were listed and stayed unavailable. It lacked the operator's give-up, which it now has.
+- Its second form wiped the primary, and 66 lost writes were listed and stayed unavailable. It lacked the operator's give-up. With that, it passed its one run.
+
+## Django's planned drill on a starved machine
+
+`test_planned` failed once on 3c55b224: two pages answered 404 after an acknowledged put, one of them for good. Seven requests in ten had timed out, and east's gunicorn answered none from 140 s until after it was the writer again.
+Each page had a delete that was sent to east during the first switch and never answered. We think that those waited in its queue for a minute and then took effect, where the judge allows 10 s. No access log proves it, and the judge is unchanged.
+
+We suspected that the new wait of reads had cut Django's capacity. Side by side, 3c55b224 and 3391a074 both passed with no timeout, at medians of 1.6 to 5.0 s and 1.5 to 5.6 s. So the drill runs near its limit on either.

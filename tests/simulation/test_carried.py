@@ -658,3 +658,20 @@ def test_a_safeguard_holds_and_is_needed(name, monkeypatch):
 
 def test_a_stray_copy_of_an_intent_is_never_applied():
     assert offences(copy_an_intent) == []
+
+
+async def time_the_first_put_after_a_switch(scene):
+    await scene.put()
+    await scene.operator.order(Switch("west"))
+    put = await scene.put(site="west", idempotent=True)
+    if (trips := int((put.end - put.start) / 0.25)) == 2:
+        raise TimeoutError("It took a second round trip.")
+    assert trips == 1
+
+
+@pytest.mark.xfail(raises=TimeoutError, strict=True, reason="journal/bugs/editor-misses-own-write-after-a-switch.md")
+def test_the_first_put_after_a_switch_takes_one_round_trip():
+    assert (
+        offences(time_the_first_put_after_a_switch, replace(CARRYING, round_trip_seconds=0.25, acknowledge_early=True))
+        == []
+    )
