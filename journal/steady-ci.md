@@ -65,3 +65,9 @@ Labs also keep their disks in memory where there is room, since the refused run 
 | `test_dumps` | Each restore has [one try](bugs/restore-races-auditors.md). |
 | `test_haproxy_cells` | A new case runs the shipped count for each server, with bounds on both sides. It stretches the two seconds to two hours, so that it does not time the machine. |
 | `test_shedding` | Its 500 reads are the design. It demands again that nothing more is admitted once the places are full. |
+
+## The large report's search
+
+The console's test of a report of 600,000 lines failed in two whole runs: its search gave nothing in 30 s. We first blamed the load. The cause was the tests' scripted desk, which had begun to group every line anew for each request of the totals. That took 2.1 s of processor time on the server's loop, and the console asks every 2.5 s, so a slower machine left the search almost nothing. A real casebook keeps its counts in a table.
+
+The scripted desk now keeps its counts too, and the test is unchanged. On one busy core it took 24.3 s before, and 8.2 s and 13.1 s after.

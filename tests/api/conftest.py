@@ -57,6 +57,7 @@ class ScriptedDesk:
         self.informed = True
         self.only_copies = []
         self.lines = []
+        self._counted, self._counts = [], Counter()
         self.sides = {}
         lags = {"rows": StoreLag(12, 0.25), "blobs": StoreLag()}
         east = SiteStatus("writer", {"rows": StoreLag(0, 0)}, takes_writes=True)
@@ -108,8 +109,12 @@ class ScriptedDesk:
         return {}
 
     async def report(self, operation, without=()):
+        """It keeps its counts, as a casebook does. Counting a large report at each refresh would starve the server."""
+        if self._counted != self.lines:
+            self._counted = list(self.lines)
+            self._counts = Counter((line.finding, line.state) for line in as_lines(self.lines))
         found = self.operations.get(operation or "f1")
-        return found and (found, Counter((line.finding, line.state) for line in as_lines(self.lines)))
+        return found and (found, self._counts)
 
     async def writes(self, operation):
         return dict(Counter(line.state for line in self.lines))
