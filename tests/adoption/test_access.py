@@ -184,6 +184,15 @@ async def test_a_proof_serves_one_purpose_in_one_transaction(app, level):
             await connection.execute("ROLLBACK")
 
 
+async def test_a_proof_outlasts_a_vacuum_of_the_harnesss_tables(app):
+    async with app.guard() as opened, session(app, "guest") as connection, connection.transaction():
+        challenge = await connection.fetchval("SELECT siteswitch_tables.challenge()")
+        proofs = await opened.transactions.proofs(challenge)
+        await app.sql(app.writer, "VACUUM FULL siteswitch.marks, siteswitch_tables.proofs")
+        assert await connection.fetch("SELECT siteswitch_tables.rows_to_carry(1, 1, $1)", proofs.of("read")) == []
+    await app.until(lambda: write(app, "UPDATE app_users SET visits = 3", "clerk"))
+
+
 @pytest.mark.parametrize("name", ["app_users", "pg_temp.app_users"])
 async def test_a_table_of_ones_own_cannot_pass_for_an_adopted_one(app, name):
     borrowed = f"""CREATE TEMP TABLE app_users (token text PRIMARY KEY);

@@ -5,12 +5,16 @@
 -- See guard/proofs.py.
 CREATE UNLOGGED TABLE proofs (digest bytea PRIMARY KEY, life text NOT NULL, xid xid8 NOT NULL, used_for text);
 
+-- Names the database and its server's run. Unlike `life()`, it cannot change while a transaction lasts.
+CREATE FUNCTION server_life() RETURNS text LANGUAGE sql STABLE
+RETURN extract(epoch FROM pg_postmaster_start_time()) || ' ' || (SELECT oid FROM pg_database WHERE datname = current_database());
+
 CREATE FUNCTION challenge() RETURNS text LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
 BEGIN
     IF current_setting('client_min_messages') ~ '^(debug|log)' THEN  -- Such messages can quote a proof.
         SET LOCAL client_min_messages = notice;
     END IF;
-    RETURN concat_ws(' ', pg_current_xact_id(), life());
+    RETURN concat_ws(' ', pg_current_xact_id(), server_life());
 END $$;
 
 -- False if the challenge is another server's.
@@ -18,23 +22,23 @@ CREATE FUNCTION expect_proofs(challenge text, digests bytea[]) RETURNS boolean L
 DECLARE
     asking xid8 := split_part(challenge, ' ', 1);
 BEGIN
-    IF challenge <> concat_ws(' ', asking, life()) THEN
+    IF challenge <> concat_ws(' ', asking, server_life()) THEN
         RETURN false;
     END IF;
     SET LOCAL synchronous_commit = off;  -- A proof need not outlast its transaction's server.
     IF random() < 0.02 THEN
         DELETE FROM proofs WHERE digest = ANY (ARRAY(
-            SELECT digest FROM proofs WHERE life <> (SELECT life()) OR pg_visible_in_snapshot(xid, pg_current_snapshot())
+            SELECT digest FROM proofs WHERE life <> (SELECT server_life()) OR pg_visible_in_snapshot(xid, pg_current_snapshot())
             FOR UPDATE SKIP LOCKED));
     END IF;
-    INSERT INTO proofs SELECT unnest(digests), life(), asking;
+    INSERT INTO proofs SELECT unnest(digests), server_life(), asking;
     RETURN true;
 END $$;
 
 -- A proof serves one purpose, in one transaction. Its first use settles what follows the purpose's first word.
 CREATE FUNCTION expect_guard(purpose text, proof bigint) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-    given bytea := sha256(convert_to(concat_ws(' ', pg_current_xact_id(), life(), split_part(purpose, ' ', 1), proof), 'UTF8'));
+    given bytea := sha256(convert_to(concat_ws(' ', pg_current_xact_id(), server_life(), split_part(purpose, ' ', 1), proof), 'UTF8'));
 BEGIN
     IF current_setting('transaction_isolation') = 'read committed' THEN
         UPDATE proofs SET used_for = purpose WHERE digest = given AND coalesce(used_for, purpose) = purpose;
@@ -43,7 +47,7 @@ BEGIN
         END IF;
     ELSE
         BEGIN  -- Its snapshot is older than the proof, but a unique index sees every row. Such a transaction seals nothing.
-            INSERT INTO proofs VALUES (given, life(), pg_current_xact_id());
+            INSERT INTO proofs VALUES (given, server_life(), pg_current_xact_id());
         EXCEPTION WHEN unique_violation THEN
             RETURN;
         END;
