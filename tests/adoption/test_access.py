@@ -193,6 +193,15 @@ async def test_a_proof_outlasts_a_vacuum_of_the_harnesss_tables(app):
     await app.until(lambda: write(app, "UPDATE app_users SET visits = 3", "clerk"))
 
 
+async def test_no_setting_makes_an_adopted_table_a_draft(app):
+    async with session(app, "guest", app.standby) as connection:
+        await connection.execute(
+            """SET siteswitch.gateway = off; CREATE TEMP TABLE own AS SELECT 1;
+               ALTER TABLE own ADD CHECK (set_config('siteswitch.columns', '[]', true) <> '')"""
+        )
+    assert await app.rows(app.standby, "SELECT relation::text FROM siteswitch_tables.drafted") == []
+
+
 @pytest.mark.parametrize("name", ["app_users", "pg_temp.app_users"])
 async def test_a_table_of_ones_own_cannot_pass_for_an_adopted_one(app, name):
     borrowed = f"""CREATE TEMP TABLE app_users (token text PRIMARY KEY);

@@ -165,6 +165,24 @@ async def test_the_first_table_of_another_role_is_a_draft_too(app, shop):
     assert await app.agree("tasks") == ["(2)"]
 
 
+async def test_only_a_role_that_can_change_a_table_makes_it_a_draft(app, shop):
+    await app.everywhere(
+        """CREATE USER guest PASSWORD 'secret'; SET ROLE shop;
+           CREATE TABLE notes (id int PRIMARY KEY); INSERT INTO notes VALUES (1);
+           CREATE FUNCTION add_note() RETURNS void SECURITY DEFINER BEGIN ATOMIC INSERT INTO notes VALUES (2); END"""
+    )
+    with psycopg.connect(app.login(app.standby)[0], user="guest", password="secret") as client:
+        client.execute("PREPARE locking AS DELETE FROM notes; SELECT siteswitch_tables.note_drafted_tables()")
+    shop.fail_over()
+    shop.connect(app.writer).close()
+    shop.rejoin()
+    with psycopg.connect(shop.url(app.standby, MIGRATIONS_PORT), user="guest") as client:
+        client.execute("SELECT add_note()")
+    assert await app.rows(app.standby, "SELECT FROM siteswitch_tables.drafted WHERE relation = 'notes'::regclass")
+    app.must("adopt", "--overwrite-standby")
+    assert await app.agree("notes") == ["(1)"]
+
+
 async def test_a_migration_tool_can_truncate_a_table_of_versions_that_is_left_out(app, shop):
     app.configure('\n[adopt]\ntables = ["*"]\nleave_out = ["versions"]\n' + settings(app.lab))
     await shop.create("CREATE TABLE versions (n int); CREATE TABLE pets (id int PRIMARY KEY)", "SELECT")

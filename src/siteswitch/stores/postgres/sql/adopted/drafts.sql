@@ -16,14 +16,22 @@ BEGIN
     ON CONFLICT (kind, name) DO UPDATE SET problem = excluded.problem, state = excluded.state WHERE unplaced.state = 'partial';
 END $$;
 
+-- How many of the table's rows this backend has lately changed.
+CREATE FUNCTION rows_changed(of oid) RETURNS bigint LANGUAGE sql
+RETURN pg_stat_get_xact_tuples_inserted(of) + pg_stat_get_xact_tuples_updated(of) + pg_stat_get_xact_tuples_deleted(of);
+
 -- The tables that the transaction has made or changed, and that are not adopted. Any of their rows may be a draft.
--- Any role may say so of a table that it has written to. A failover heeds that only if `adopt.tables` names the table.
+-- A failover heeds that only if `adopt.tables` names the table. Any role gets a writer's lock by preparing a statement,
+-- so that lock counts only if the role may write to the table, or has done so through a function or a view.
 CREATE FUNCTION note_drafted_tables() RETURNS void LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
 BEGIN
     INSERT INTO drafted SELECT DISTINCT c.oid FROM pg_locks l JOIN pg_class c ON c.oid = l.relation
     WHERE pid = pg_backend_pid() AND mode IN ('RowExclusiveLock', 'AccessExclusiveLock') AND relkind = 'r'
       AND relnamespace::regnamespace::text !~ '^(pg_|siteswitch($|_))'
       AND NOT EXISTS (SELECT FROM adopted a WHERE a.relation = c.oid AND enforced)
+      AND (mode = 'AccessExclusiveLock' OR rows_changed(c.oid) > 0 OR EXISTS (
+          SELECT FROM pg_roles r WHERE pg_has_role(caller(), r.oid, 'SET')
+          AND (has_table_privilege(r.oid, c.oid, 'DELETE') OR has_any_column_privilege(r.oid, c.oid, 'INSERT, UPDATE'))))
     ON CONFLICT (relation) DO NOTHING;
 END $$;
 
