@@ -229,6 +229,23 @@ async def test_no_switch_goes_to_a_site_that_differs_in_who_sees_what(app, chang
     app.switch()
 
 
+@pytest.mark.parametrize(
+    ("change", "undoing"),
+    [
+        ("ALTER ROLE guest BYPASSRLS", "ALTER ROLE guest NOBYPASSRLS"),
+        ("GRANT clerk TO guest", "REVOKE clerk FROM guest"),
+    ],
+)
+async def test_no_switch_goes_to_a_site_where_a_role_has_other_rights(app, change, undoing):
+    await app.sql(app.standby, change)
+    try:
+        assert "The role guest" in app.must_refuse("switch", "--to", app.standby)
+        await app.sql(app.writer, change)
+        app.switch()
+    finally:
+        await app.everywhere(undoing)
+
+
 async def test_a_subscription_does_not_write_past_the_fence(app):
     url, password = app.login(app.writer)
     source = url.replace(f"/{configs.DATABASE}?", "/postgres?") if "?" in url else url.rpartition("/")[0] + "/postgres"

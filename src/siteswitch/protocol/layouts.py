@@ -5,6 +5,7 @@
 
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from fnmatch import fnmatchcase
+from itertools import permutations
 
 from msgspec import Struct, field
 from msgspec.structs import replace
@@ -78,6 +79,8 @@ class Layout(Struct):
     """What holds data and is no table: materialized views, sequences that no column owns, and `pg_largeobject`."""
     unprotected: list[str] = field(default_factory=list)
     """Those, and the tables that are not adopted."""
+    roles: dict[str, list[str]] = field(default_factory=dict)
+    """Each role's attributes and memberships."""
 
     @property
     def protected(self) -> set[str]:
@@ -125,6 +128,14 @@ def differences(name: str, layouts: Mapping[str, Layout]) -> Iterator[str]:
         yield f"{name} differs between the sites: {'; '.join(only)}. Run the same migrations at both."
 
 
+def _role_differences(layouts: Mapping[str, Layout]) -> Iterator[str]:
+    """A role that only one site has is that site's own, so no client takes it across a move."""
+    for (site, here), (_, there) in permutations(layouts.items(), 2):
+        for role in sorted(here.roles.keys() & there.roles.keys()):
+            if more := sorted(set(here.roles[role]).difference(there.roles[role])):
+                yield f"The role {role} has {', '.join(more)} only at {site}. Give it the same rights at both sites."
+
+
 def left_behind(layouts: Collection[Layout], patterns: Collection[str]) -> Iterator[str]:
     """What the patterns ask for, and the harness cannot copy."""
     if names := {name for layout in layouts for name in layout.uncopied if layout.is_meant(name, patterns)}:
@@ -160,6 +171,7 @@ def divergences(layouts: Mapping[str, Layout], patterns: Sequence[str], leaving:
     protected = set().union(*(layout.protected for layout in layouts.values()))
     released = set().union(*(layout.released for layout in layouts.values()))
     found += [problem for name in sorted(protected) for problem in differences(name, layouts)]
+    found += _role_differences(layouts) if protected else ()
     for site, layout in layouts.items():
         moved = layout.moved()
         found += [f"At {site}, {name} was dropped or renamed. Run `adopt --remove {name}`." for name in moved]

@@ -380,6 +380,7 @@ class Tables:
             layout.released, layout.unwatched = set(map(table_of, released)), set(map(table_of, unwatched))
             layout.changed = set(map(table_of, await self.changed()))
             layout.uncopied, layout.unprotected = await self.unprotected(tables_too=False), await self.unprotected()
+            layout.roles = {row[0]: row[1] for row in await self.database.fetch(_script("roles"))}
         return layout
 
     async def changed(self) -> dict[str, bool]:
