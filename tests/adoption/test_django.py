@@ -4,6 +4,7 @@ import gzip
 import html
 import re
 import shutil
+import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -166,6 +167,17 @@ paths = "/serving", "/writable?site", "/wiki/Old/"
 print(*(Client().get(path, headers={"Siteswitch-Site": "writer"}).status_code for path in paths))"""
     answers = [django_site.shell(site, code).splitlines()[0] for site in ("east", "west")]
     assert answers == ["200 200 200", "200 503 503"]
+
+
+async def test_a_delete_that_was_given_up_in_gunicorn_s_queue_is_not_run(django_site, browser):
+    await browser.edit("east", "Kept", "text")
+    request = f"POST /wiki/Kept/delete HTTP/1.0\r\nCookie: csrftoken={TOKEN}\r\nX-CSRFToken: {TOKEN}\r\n\r\n"
+    with socket.create_connection(django_site.environments["east"]["ADDRESS"].split(":")) as client:
+        client.sendall(request.encode(), socket.MSG_MORE)  # So it arrives along with the hang-up, as after a wait.
+        client.shutdown(socket.SHUT_WR)
+        assert client.recv(100).split()[1] == b"503"
+    assert (await browser.send("east", "/wiki/Kept/"))[0] == 200
+    assert (await browser.send("east", "/wiki/Kept/delete", {}))[0] == 302
 
 
 async def test_commands_and_the_admin_write_through_the_guard_and_old_code_cannot(app, django_site, plain):

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import json
 import os
 import subprocess
 import sys
@@ -307,7 +308,12 @@ async def test_a_new_writer_serves_neither_a_draft_nor_its_old_cache(app, gatewa
     with redis.Redis.from_url(cache_url(app.lab, "west")) as cache:
         # With a marker of another type, every try to empty the cache fails.
         cache.pipeline().set("page", "old").delete(MARKER).lpush(MARKER, "jammed").execute()
-        app.fail_over()
+        # Until the gateway has told the controllers of that, a failover could end either way.
+        jam = "west application's cache"
+        wait_for(app.lab.folder, "news of the cache", lambda: jam in json.dumps(app.must("status")["sites"]["west"]))
+        failover = app.fail_over(outcome="needs_attention")
+        assert failover["complete"]
+        assert jam in failover["reason"]
         wait_for(
             app.lab.folder, "a refusal", lambda: "must be emptied" in gateways.run("west", "psql", "-Xc", "").stderr
         )

@@ -55,6 +55,7 @@ class GuardMiddleware:
                 use = None if "site" in request.GET and guard().writable() else _PROBES[request.path_info]
                 problems = guard().problems(use) if use else []
                 return HttpResponse(" ".join(problems), "text/plain; charset=utf-8", 503 if problems else 200)
+            whole.expect_client()
             if not whole.is_safe:
                 guard().expect_write()
                 _await_writable(True, _NEWS_S)  # The scribe may have taken over before this process has heard.

@@ -5,7 +5,9 @@ includes a session that is saved there.
 """
 
 import secrets
+import select
 import threading
+import time
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from typing import Any
@@ -21,11 +23,14 @@ from siteswitch.guard import GuardError, Key, OutcomeUnknown, SyncGuard, Unavail
 
 _SAFE_METHODS = ("GET", "HEAD", "OPTIONS", "TRACE")
 _OUTAGES = (OperationalError, InterfaceError, redis.ConnectionError, redis.TimeoutError)
+_GRACE_S = 5.0
+"""A request that has begun may commit for this long whatever its client does, so closing a tab undoes no usual save."""
 
 
 class RequestTransaction:
     def __init__(self, request: HttpRequest, outcome: Outcome, guard: SyncGuard) -> None:
         self._guard = guard
+        self._client, self._began = request.META.get("gunicorn.socket"), time.monotonic()
         self.outcome, self.is_safe = outcome, request.method in _SAFE_METHODS
         self.raised: GuardError | None = None
         """An error of the guard that the view, or a middleware, did not catch."""
@@ -51,6 +56,22 @@ class RequestTransaction:
     @property
     def undid_writes(self) -> bool:
         return sum(one.rollbacks for one in self._connections) > self._rollbacks
+
+    def expect_client(self) -> None:
+        """gunicorn runs every request in its queue, even minutes after the client has given up on it.
+
+        Such a write must not replace one that has been acknowledged since.
+        """
+        if self._client:
+            hang_ups = select.poll()
+            hang_ups.register(self._client, select.POLLRDHUP)
+            if hang_ups.poll(0):
+                raise Unavailable("The client has hung up.")
+
+    def expect_awaited(self) -> None:
+        """Before a write, which may have waited long for a lock. A request that has taken effect is never cut short."""
+        if self.is_open and not self.outcome.took_effect and time.monotonic() > self._began + _GRACE_S:
+            self.expect_client()
 
     def run_view(self, view: Callable[[], Any], exempt: set[str]) -> Any:
         imposed = getattr(settings, "SITESWITCH_ATOMIC_REQUESTS", True)
