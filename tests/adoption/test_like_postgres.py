@@ -1,6 +1,7 @@
 """Through the gateway, an adopted database answers as a plain one does."""
 
 import asyncio
+import contextlib
 import threading
 
 import asyncpg
@@ -8,7 +9,7 @@ import psycopg
 import pytest
 from tests.adoption.test_gateway import Gateways
 
-from siteswitch.guard import carrying
+from siteswitch.guard import WrongSite, carrying
 from siteswitch.runtime import sealing
 from siteswitch_lab.gateways import MIGRATIONS_PORT, serving, settings
 from siteswitch_lab.waiting import wait_for
@@ -165,6 +166,35 @@ async def test_the_standby_grants_no_lock_on_a_row(app, connect):
                 await fetching.fetchrow("SELECT id FROM jobs FOR UPDATE")  # It leaves its portal suspended.
     finally:
         await fetching.close()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Only the gateway looks for row locks.")
+async def test_the_standby_grants_no_lock_on_a_row_to_a_program_s_own_connection(app, connect):
+    await app.agree("jobs")
+    async with app.guard(app.standby) as opened, app.connect(app.standby) as connection:
+        with pytest.raises((WrongSite, asyncpg.ReadOnlySQLTransactionError)):
+            async with opened.transaction(connection):
+                assert await connection.fetch("SELECT id FROM jobs FOR UPDATE")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="An advisory lock holds at one site only.")
+def test_the_standby_grants_no_advisory_lock_that_the_writer_s_client_holds(app, connect):
+    take = "SELECT pg_try_advisory_lock(7)"
+    with connect() as holder, connect(app.standby) as rival:
+        assert value(holder, take)
+        with contextlib.suppress(psycopg.errors.ReadOnlySqlTransaction):
+            if value(rival, take):
+                pytest.fail("Both hold the lock.")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="It shares the adopted table's sequence.")
+def test_a_temporary_table_like_an_adopted_one_draws_ids_at_the_standby(app, connect):
+    with connect(app.standby) as client:
+        client.execute("CREATE TEMPORARY TABLE scratch (LIKE users INCLUDING DEFAULTS)")
+        try:
+            assert value(client, "INSERT INTO scratch DEFAULT VALUES RETURNING id")
+        except psycopg.errors.ReadOnlySqlTransaction:
+            pytest.fail("It is refused.")
 
 
 def test_the_standby_can_note_its_sequences_in_a_table_of_its_own(app, connect):

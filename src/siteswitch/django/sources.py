@@ -20,6 +20,7 @@ _TOKEN = re.compile(
 _CONTROL = re.compile(r"\s*(SAVEPOINT|RELEASE|ROLLBACK|SET)\b", re.IGNORECASE)
 _WRITE = re.compile(r"(?:\s|--[^\n]*|/\*.*?\*/)*+(INSERT|UPDATE|DELETE|MERGE|WITH)\b", re.IGNORECASE | re.DOTALL)
 _CALL = re.compile(r'\s*(?:CALL|SELECT(?:\s+\*\s+FROM)?)\s+(?!pg_)[\w."]+\s*\((?!.* FROM ")', re.IGNORECASE | re.DOTALL)
+_BLOCK = re.compile(r"\s*DO\b", re.IGNORECASE)
 _WORDS = frozenset(
     [
         "SELECT",
@@ -98,8 +99,8 @@ def is_write(sql: str) -> bool:
 
 
 def is_call(sql: str) -> bool:
-    """It calls a function or a procedure, and is no query of the ORM's."""
-    return bool(_CALL.match(sql))
+    """It calls a function or a procedure, or runs a block of code, and is no query of the ORM's."""
+    return bool(_CALL.match(sql) or _BLOCK.match(sql))
 
 
 def is_plain(sql: str) -> bool:
