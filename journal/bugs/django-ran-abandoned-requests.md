@@ -18,8 +18,10 @@ The queue also kept the site from recovering: east answered none of the load's r
 
 **Fix.** The middleware looks at gunicorn's socket, and begins no request whose client has hung up. A request may also wait long for a row's lock, so after 5 s it looks again, before the first commit or direct write of a key. Under ASGI a hang-up already undid the request.
 
+That alone was not enough. On a starved machine the queue settled at the clients' 15 s, so each request began just before its client left, and `test_emergency` saw no write acknowledged for 95 s. Now, once a client has given up after over 5 s in the queue, requests that have waited half as long get 503, for as long as that wait. The kernel says how long a TCP connection's data has waited. A fixed limit on the wait would refuse patient clients of a site that is merely slow.
+
 Two other ways were considered, and not tried. The judge could let an unanswered delete take effect at any later time, which the promises allow; but an editor would still lose a page, and the judge would miss real losses. And every hang-up could undo its request at once, as under ASGI; but then closing a tab during a usual save would undo it, after whatever else the view had done.
 
-**Cost.** One system call for each request. A client that closes its sending half, or hangs up as soon as it has sent, may get 503. A slow request that outlasts its proxy's timeout is undone. Other WSGI servers are as before.
+**Cost.** Two system calls for each request. A client that closes its sending half, or hangs up as soon as it has sent, may get 503. A slow request that outlasts its proxy's timeout is undone. Other WSGI servers are as before.
 
-**Test.** The drill, with its load, timing and judge unchanged. `test_a_delete_that_was_given_up_in_gunicorn_s_queue_is_not_run` in `tests/adoption/test_django.py`, and the two cases on hang-ups under gunicorn in `tests/adoption/answering.py`.
+**Test.** The drills, with their load, timing and judge unchanged. `tests/test_django_backlog.py`, `test_a_delete_that_was_given_up_in_gunicorn_s_queue_is_not_run` in `tests/adoption/test_django.py`, and the two cases on hang-ups under gunicorn in `tests/adoption/answering.py`.

@@ -17,6 +17,7 @@ from prometheus_client import CONTENT_TYPE_LATEST, REGISTRY, CollectorRegistry, 
 from prometheus_client.multiprocess import MultiProcessCollector
 
 from siteswitch.django import asgi, hooks
+from siteswitch.django.clients import Backlog
 from siteswitch.django.outcome import Outcome
 from siteswitch.django.requests import RequestTransaction
 from siteswitch.django.scope import Scope, current, guard, serving, within
@@ -42,7 +43,7 @@ _STATUSES = {WrongSite: 307, InvalidRequest: 400, NotFound: 404, Overtaken: 409,
 class GuardMiddleware:
     def __init__(self, get_response: Callable[[HttpRequest], HttpResponseBase]) -> None:
         hooks.install()
-        self._get_response = get_response
+        self._get_response, self._backlog = get_response, Backlog()
 
     def __call__(self, request: HttpRequest) -> HttpResponseBase:
         if request.path_info == "/metrics" and not is_valid_path("/metrics"):
@@ -55,7 +56,8 @@ class GuardMiddleware:
                 use = None if "site" in request.GET and guard().writable() else _PROBES[request.path_info]
                 problems = guard().problems(use) if use else []
                 return HttpResponse(" ".join(problems), "text/plain; charset=utf-8", 503 if problems else 200)
-            whole.expect_client()
+            if whole.client:
+                self._backlog.admit(whole.client)
             if not whole.is_safe:
                 guard().expect_write()
                 _await_writable(True, _NEWS_S)  # The scribe may have taken over before this process has heard.

@@ -5,7 +5,6 @@ includes a session that is saved there.
 """
 
 import secrets
-import select
 import threading
 import time
 from collections.abc import Callable
@@ -17,6 +16,7 @@ from django.conf import settings
 from django.db import InterfaceError, OperationalError, connections, transaction
 from django.http import HttpRequest
 
+from siteswitch.django.clients import expect_client
 from siteswitch.django.outcome import Outcome
 from siteswitch.django.postgresql.holding import HoldingWrapper
 from siteswitch.guard import GuardError, Key, OutcomeUnknown, SyncGuard, Unavailable
@@ -30,7 +30,7 @@ _GRACE_S = 5.0
 class RequestTransaction:
     def __init__(self, request: HttpRequest, outcome: Outcome, guard: SyncGuard) -> None:
         self._guard = guard
-        self._client, self._began = request.META.get("gunicorn.socket"), time.monotonic()
+        self.client, self._began = request.META.get("gunicorn.socket"), time.monotonic()
         self.outcome, self.is_safe = outcome, request.method in _SAFE_METHODS
         self.raised: GuardError | None = None
         """An error of the guard that the view, or a middleware, did not catch."""
@@ -57,21 +57,10 @@ class RequestTransaction:
     def undid_writes(self) -> bool:
         return sum(one.rollbacks for one in self._connections) > self._rollbacks
 
-    def expect_client(self) -> None:
-        """gunicorn runs every request in its queue, even minutes after the client has given up on it.
-
-        Such a write must not replace one that has been acknowledged since.
-        """
-        if self._client:
-            hang_ups = select.poll()
-            hang_ups.register(self._client, select.POLLRDHUP)
-            if hang_ups.poll(0):
-                raise Unavailable("The client has hung up.")
-
     def expect_awaited(self) -> None:
         """Before a write, which may have waited long for a lock. A request that has taken effect is never cut short."""
-        if self.is_open and not self.outcome.took_effect and time.monotonic() > self._began + _GRACE_S:
-            self.expect_client()
+        if self.client and self.is_open and not self.outcome.took_effect and time.monotonic() > self._began + _GRACE_S:
+            expect_client(self.client)
 
     def run_view(self, view: Callable[[], Any], exempt: set[str]) -> Any:
         imposed = getattr(settings, "SITESWITCH_ATOMIC_REQUESTS", True)

@@ -1,0 +1,51 @@
+"""What gunicorn's socket tells of a request's client.
+
+gunicorn runs every request in its queue, even minutes after the client has given up on it.
+"""
+
+import select
+import socket
+import struct
+import time
+
+from siteswitch.guard import Unavailable
+
+_LONG_WAIT_S = 5.0
+_LAST_DATA_MS = struct.Struct("52xI")
+"""`tcpi_last_data_recv`, in Linux's `struct tcp_info`."""
+
+
+def expect_client(client: socket.socket) -> None:
+    """A write that was given up must not replace one that has been acknowledged since."""
+    hang_ups = select.poll()
+    hang_ups.register(client, select.POLLRDHUP)
+    if hang_ups.poll(0):
+        raise Unavailable("The client has hung up.")
+
+
+def _waited_s(client: socket.socket) -> float:
+    if client.family == socket.AF_UNIX:
+        return 0
+    [milliseconds] = _LAST_DATA_MS.unpack(client.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_MS.size))
+    return float(milliseconds) / 1000
+
+
+class Backlog:
+    """Once a queue is as long as its clients' patience, every request begins too late to be answered.
+
+    So when a client has given up on a long wait, the older half of the queue is refused, for as long as that wait.
+    """
+
+    def __init__(self) -> None:
+        self._longest_s = self._until = 0.0
+
+    def admit(self, client: socket.socket) -> None:
+        waited_s, now = _waited_s(client), time.monotonic()
+        try:
+            expect_client(client)
+        except Unavailable:
+            if waited_s > _LONG_WAIT_S:
+                self._longest_s, self._until = waited_s / 2, now + waited_s
+            raise
+        if now < self._until and waited_s > self._longest_s:
+            raise Unavailable("This site has more requests than it can answer in time. Try again.")
