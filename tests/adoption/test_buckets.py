@@ -115,7 +115,7 @@ async def test_databases_that_forget_the_adoption_do_not_take_an_emptied_bucket_
     app.must("adopt")
     await obstore.delete_async(bucket, name)
     for site in sites:
-        await app.sql(site, "DROP SCHEMA siteswitch_tables CASCADE")
+        await app.drop_harness_schema(site)
     app.must("adopt")
     async with app.guard() as opened:
         assert (await opened.get("media", name)).body.read() == b"old"

@@ -58,7 +58,7 @@ async def test_a_dump_from_before_the_first_adoption_is_not_served(app):
         async def adopted():
             return app.adopt("--overwrite-standby")["outcome"] == "done"
 
-        await app.sql(site, "DROP SCHEMA siteswitch_tables CASCADE")
+        await app.drop_harness_schema(site)
         await app.until(adopted, 180)
         assert await app.agree("items") == ["(kept)", "(new)"]
 
@@ -75,7 +75,7 @@ async def test_a_dump_that_lacks_the_harness_s_schemas_is_not_served(app):
         await restore(app, app.writer, dump)
         await app.sql(app.writer, "ALTER TABLE items ADD PRIMARY KEY (name)")
         await app.until(partial(is_refused_for_the_dump, opened.expect_read))
-    await app.sql(app.writer, "DROP SCHEMA siteswitch_tables CASCADE")
+    await app.drop_harness_schema(app.writer)
     await app.until(adopted, 180)
     assert await app.agree("items") == ["(kept)", "(new)"]
 
