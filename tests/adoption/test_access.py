@@ -438,6 +438,45 @@ async def test_a_generated_value_survives_the_replacement_of_its_function(app):
         pytest.fail("`adopt` passed, and the sites differ.")
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/definitions-that-race-a-plan.md")
+async def test_code_that_is_added_while_the_harness_plans_runs_only_as_the_owner(app):
+    await app.everywhere(
+        """SET ROLE shop; CREATE TABLE app_raced (id int PRIMARY KEY);
+           CREATE FUNCTION tell() RETURNS int LANGUAGE plpgsql IMMUTABLE
+           AS $$BEGIN RAISE WARNING 'it ran as %', current_user; RETURN 1; END$$"""
+    )
+    app.must("adopt")
+    shard, told = app.lab.config().places[app.standby].rows[0], []
+    harness = await asyncpg.connect(shard.primary, password=shard.password.reveal())
+    harness.add_log_listener(lambda _, notice: told.append(notice.message))
+    waiting = f"SELECT FROM pg_locks WHERE pid = {harness.get_server_pid()} AND NOT granted"
+    try:
+        async with session(app, "shop", app.standby) as owner, owner.transaction():
+            await owner.execute("REINDEX INDEX app_raced_pkey; CREATE STATISTICS ON (id + tell()) FROM app_raced")
+            read = "SET search_path = siteswitch_tables, siteswitch; SELECT all_rows('public.app_raced')"
+            reading = asyncio.create_task(harness.execute(read))
+            await app.until(lambda: app.rows(app.standby, waiting))
+        await reading
+    finally:
+        await harness.close()
+    if f"it ran as {HARNESS}" in told:
+        pytest.fail("The owner's function ran as the harness.")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="The standby tries the check again, later.")
+async def test_a_check_that_no_longer_holds_keeps_out_no_committed_row(app):
+    await app.everywhere("SET ROLE shop; CREATE TABLE app_due (id int PRIMARY KEY, at timestamptz CHECK (at >= now()))")
+    app.must("adopt")
+    await write(app, "INSERT INTO app_due VALUES (1, now())")
+    ended = "SELECT problem FROM siteswitch_tables.unplaced UNION SELECT 'placed' FROM app_due"
+    [(outcome,)] = await app.until(lambda: app.rows(app.standby, ended))
+    await app.everywhere("ALTER TABLE app_due DROP CONSTRAINT app_due_at_check")
+    await app.agree("app_due")
+    if "violates check constraint" in outcome:
+        pytest.fail("The standby cannot place the row.")
+    assert outcome == "placed"
+
+
 async def test_a_table_whose_owner_may_not_run_its_checks_is_not_adopted(app):
     await app.everywhere(
         """CREATE FUNCTION closed(int) RETURNS boolean RETURN true; REVOKE EXECUTE ON FUNCTION closed FROM PUBLIC;
