@@ -8,6 +8,6 @@
 
 **Fix.** It follows every move.
 
-**Cost.** Each process's first write after a switch takes one more round trip, or up to 3 s beside a frozen process.
+**Cost.** Each process begins the wait as it hears of the switch. A write that is ready before that ends takes one more round trip, or up to 3 s beside a frozen process.
 
 **Test.** See `test_nor_is_one_acknowledged_after_a_switch`, in tests/simulation/test_acknowledgements.py.

@@ -179,9 +179,8 @@ async def time_puts(trips, scene):
     first = await scene.put()
     puts = [await scene.put(condition=Condition(one_of=(first.version,))), await scene.put(**BARE), await scene.put()]
     await scene.operator.order(Switch("west"))
-    # A process's first put after a move also waits until the old writer's readers have heard of it.
-    puts += [await scene.put(site="west", idempotent=True) for _ in range(2)]
-    assert [int((put.end - put.start) / 0.25) for put in puts] == [2, 2, trips, 2, trips]
+    puts.append(await scene.put(site="west", idempotent=True))
+    assert [int((put.end - put.start) / 0.25) for put in puts] == [2, 2, trips, trips]
 
 
 @pytest.mark.parametrize(("early", "trips"), [(True, 1), (False, 2)])
@@ -658,20 +657,3 @@ def test_a_safeguard_holds_and_is_needed(name, monkeypatch):
 
 def test_a_stray_copy_of_an_intent_is_never_applied():
     assert offences(copy_an_intent) == []
-
-
-async def time_the_first_put_after_a_switch(scene):
-    await scene.put()
-    await scene.operator.order(Switch("west"))
-    put = await scene.put(site="west", idempotent=True)
-    if (trips := int((put.end - put.start) / 0.25)) == 2:
-        raise TimeoutError("It took a second round trip.")
-    assert trips == 1
-
-
-@pytest.mark.xfail(raises=TimeoutError, strict=True, reason="journal/bugs/editor-misses-own-write-after-a-switch.md")
-def test_the_first_put_after_a_switch_takes_one_round_trip():
-    assert (
-        offences(time_the_first_put_after_a_switch, replace(CARRYING, round_trip_seconds=0.25, acknowledge_early=True))
-        == []
-    )
