@@ -10,10 +10,10 @@ They have not been run whole. These ran on 3391a074, beside eight other labs, an
 
 | Seed | Offence | Trace |
 | --- | --- | --- |
-| 710242 | `custody` | A put got no answer, and its database was then restored to before it. No site has its row, and its finding ends as never acknowledged. The checker counts that end as dropping a stranded write. We have not changed the checker. |
+| 710242 | `custody` | A put got no answer, and its database was then restored to before it. No site has its row, and its finding ends as never acknowledged. The checker counted letting go of its parcel as dropping a stranded write. It now excuses only a parcel whose row a restore took, whose put was not early, and of which no try was acknowledged. |
 | 710288 | `progress` | Early puts that never committed stay `maybe_lost` until a give-up, after keepers at two places were emptied. |
 | 710364 | `progress` | The same, for two that were in flight when a database restarted, with power cuts at all three places. |
-| 710560 | `progress` | A rejoin leaves two findings open. It is untraced. |
+| 710560 | `progress` | An emptied keeper's answer [was taken for silence](bugs/emptied-keeper-not-heard.md). That is fixed. |
 
 ## The new drills
 

@@ -37,4 +37,7 @@ The simulator's checker and the judge both hold reads to the rule. The checker a
 
 A site that goes on alone knows nothing of the writes in its void range, so their keys read as older until the rejoin. No rule can withhold just those: a history in which the other two places took a write, and one in which they did not, leave this site the same disks. Withholding every key would be right, and is what the site does until the operator gives `--accept-missed-deletes`. A witness that returns before the old site has those intents, and they are still read only at the rejoin.
 At the standby, a key may show its older version between the end of its finding and the arrival of its replay.
-Releases up to 0.5.0 acknowledged a put before its outcome was safe. If such a put is lost with its outcome, it is listed, but its key reads as older: the rule does not yet ask `State.confirms_from`.
+
+## Puts of releases up to 0.5.0
+
+Those acknowledged a put before its outcome was safe, so the rule also asks `State.confirms_from`. We first recorded such a put as presumed, which needed no change to the rule. But its resend then stayed unknown even after its replay.

@@ -24,6 +24,7 @@ A rebooted keeper cannot tell its disk from an old copy, so its word counted for
   The keepers forget them before the repair, so the rejoin notes in each shard that all had answered.
   At first only that site read its note. Seed 142 failed back before the repair, so a repair that lacks a note now asks the other site, and for the commits that it had found.
 - For a parcel, every place must answer, and one may have been emptied, as in seed 22600. Parcels are refilled, and a keeper is in doubt only until then. Keepers that had all rebooted could not finish that refill either.
+  A keeper that [does not vote yet](emptied-keeper-not-heard.md) has answered too.
 - A finding says that its put was not early. Once the journal had been collected, any put was taken for one.
 - A conflict no longer waits for a lost creation that the key's later write lists.
 

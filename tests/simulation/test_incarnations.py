@@ -61,15 +61,7 @@ async def restore_past_held_puts(copied, world, clients, faults, operator):
 @pytest.mark.parametrize("copied", [False, True])
 def test_puts_that_only_the_database_knew_of_are_fetched_or_listed(monkeypatch, copied):
     monkeypatch.setattr(Ballot, "opening_state", open_as_an_earlier_release)
-    offences = run_script(partial(restore_past_held_puts, copied), Layout()).offences
-    assert [why for _, why in offences if copied or not why.endswith("to be lost")] == []  # The next test has those.
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/lost-keys.md: such a put has no outcome.")
-def test_a_key_is_withheld_for_a_lost_put_that_an_earlier_release_acknowledged(monkeypatch):
-    monkeypatch.setattr(Ballot, "opening_state", open_as_an_earlier_release)
-    offences = run_script(partial(restore_past_held_puts, False), Layout()).offences
-    assert not any(why.endswith("to be lost") for _, why in offences)
+    assert run_script(partial(restore_past_held_puts, copied), Layout()).offences == []
 
 
 async def restart_under_a_commit(writer_dies, world, clients, faults, operator):

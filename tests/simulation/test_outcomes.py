@@ -150,6 +150,29 @@ def test_an_open_put_of_an_earlier_release_is_not_taken_for_unacknowledged(monke
     assert run_script(partial(lose_a_put_and_its_row, upgraded), Layout()).offences == []
 
 
+async def fail_over_past_an_open_put(world, clients, faults, operator):
+    key = ("media", "open")
+    await write(clients, key)
+    await asyncio.sleep(2)
+    with faults.lagging("rows", 30):
+        with pytest.MonkeyPatch.context() as patch:
+            acknowledge_early(patch)
+            put = await clients.write(replace(clients.new_put(key), idempotent=True), "east")
+        assert put.outcome == "acknowledged"
+        with faults.stopped("east"):
+            await operator.order(Failover("west"))
+            assert (await clients.read(key, "west")).outcome == "unavailable"
+    await asyncio.sleep(5)
+    assert (await operator.order(Rejoin("east"))).outcome == "done"
+    assert (await clients.read(key, "west")).found.data == put.change.data
+    assert (await clients.write(put.change, "west", resend=True)).outcome == "acknowledged"
+
+
+def test_such_a_put_s_key_is_unavailable_until_it_is_replayed(monkeypatch):
+    monkeypatch.setattr(Ballot, "opening_state", open_as_an_earlier_release)
+    assert run_script(fail_over_past_an_open_put, Layout()).offences == []
+
+
 async def void_a_safe_outcome(commits, emptied, world, clients, faults, operator):
     """West has the put's intent. Only east and the witness have its outcome, and west goes on without them."""
     stage = Stage(world, clients, faults, operator)

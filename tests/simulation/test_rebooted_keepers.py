@@ -12,6 +12,8 @@ from test_carried import BARE, CARRYING, offences, play
 from test_old_disks import put_back
 
 from siteswitch.guard import Condition
+from siteswitch.journal.keeper import Keeper
+from siteswitch.journal.parcels import Depot
 from siteswitch.protocol.messages.keepers import Gossip
 from siteswitch.protocol.messages.parcels import Ship
 from siteswitch.protocol.operations import Failover, Reconcile, Rejoin, Resolve
@@ -119,6 +121,31 @@ def test_they_finish_their_refill_so_that_any_two_can_deny_it_later():
     assert offences(lose_the_witness_again_before_the_database_is_back) == []
 
 
+async def settle_before_an_emptied_keeper_votes(scene):
+    async def check_late(keeper, real=Keeper._check_against_peers):
+        if keeper._name == "west-keeper-0":
+            await until(lambda: scene.world.storage.sites["east"].rows[0].tables.losses)
+        await real(keeper)
+
+    scene.intercept(Ship, lambda *_: asyncio.Event().wait())
+    with contextlib.ExitStack() as delays, contextlib.ExitStack() as slow_start:
+        async with power_cut_under_a_put(scene, "east"):
+            slow_start.enter_context(scene.faults.hung(scene.world.storage.sites["east"].servers["rows"]))
+            delays.enter_context(mock.patch.object(Depot, "refill", refuse))
+        delays.enter_context(mock.patch.object(Keeper, "_check_against_peers", check_late))
+        await scene.faults.replace_disk("west-keeper-0")
+        await asyncio.sleep(2)
+        slow_start.close()
+        await until(lambda: scene.world.storage.sites["east"].rows[0].tables.losses)
+    await asyncio.sleep(10)
+    assert (await scene.operator.order(Reconcile())).outcome == "done"
+    assert states(scene, "east") == {FILE: "removed"}
+
+
+def test_an_emptied_keeper_need_not_vote_before_its_place_counts_as_heard():
+    assert offences(settle_before_an_emptied_keeper_votes) == []
+
+
 async def put_the_old_site_back_to_before_an_answer(witness, scene):
     """East's keeper and database both go back unnoticed, so only the witness has held the put's outcome."""
     world, faults, keeper = scene.world, scene.faults, "east-keeper-0"
@@ -148,6 +175,27 @@ async def put_the_old_site_back_to_before_an_answer(witness, scene):
     assert world.state().sites["east"].standing == "member"
     assert not any("is an old copy" in path for path in world.events.reached)
     assert states(scene) == {FILE: "open"}
+
+
+async def restore_past_a_put_that_awaited_its_outcome(scene):
+    """It has committed, nobody was told so, and only its parcel is left."""
+    scene.stall()
+    scene.lose_outcomes()
+    restore = Stage(*scene.cast).back_up("east")
+    put = scene.put(condition=Condition(exists=False))
+    await until(lambda: scene.world.storage.committed)
+    with scene.faults.stopped("east", "witness"):
+        await restore()
+        scene.ending.close()
+        await scene.operator.order(ALONE)
+    assert (await put).outcome == "unknown"
+    await asyncio.sleep(10)
+    assert (await scene.operator.order(Rejoin("east"))).outcome == "done"
+    assert states(scene) == {FILE: "removed"}
+
+
+def test_the_parcel_of_a_put_that_cannot_have_been_acknowledged_is_let_go():
+    assert offences(restore_past_a_put_that_awaited_its_outcome) == []
 
 
 async def empty_the_witness(scene):

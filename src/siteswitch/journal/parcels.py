@@ -69,8 +69,8 @@ async def fetch_parcels(
     forgot, emptied = dict[str, Version](), dict[str, Version]()
 
     def is_denied(version: Version) -> bool:
-        counting = {keeper for keeper in forgot if forgot[keeper] < NEWER_THAN_ANY}
-        doubts = emptied if quorum.is_every_place(journal.places, counting) else forgot
+        """A keeper that does not vote yet denies nothing. But it has searched its disk, as an emptied one has."""
+        doubts = emptied if quorum.is_every_place(journal.places, forgot) else forgot
         return quorum.is_quorum(journal.places, voters, {keeper for keeper in doubts if doubts[keeper] < version})
 
     async def ask(keeper: str, left: list[Version]) -> None:
@@ -86,7 +86,7 @@ async def fetch_parcels(
                 elif sealed:
                     unreadable.add(version)
             left = left[len(kept.sealed) :]
-        if sealed_off:
+        if sealed_off or forgot_through == NEWER_THAN_ANY:
             forgot[keeper], emptied[keeper] = forgot_through, emptied_through
 
     for keeper in journal.likeliest():

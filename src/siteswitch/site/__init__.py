@@ -35,7 +35,9 @@ class Site:
     @classmethod
     def assemble(cls, config: Config, name: str, network: Network, own: SiteStores, peer: SiteStores) -> "Site":
         tasks = Tasks()
-        return cls(config, name, Stores(own), Stores(peer), Journal(config, name, network, tasks), network, tasks)
+        stores, journal = Stores(own), Journal(config, name, network, tasks)
+        stores.known_state = journal.state_if_known
+        return cls(config, name, stores, Stores(peer), journal, network, tasks)
 
     @cached_property
     def auditors(self) -> dict[str, Auditors]:

@@ -81,11 +81,17 @@ async def _awaited(
     rows = stores.rows[shard]
     voids = [] if all(loss.certain for loss in losses) else await rows.voids()
 
+    def needed_no_outcome(put: Intent) -> bool:
+        """Releases up to 0.5.0 acknowledged a client's put as it committed."""
+        state = stores.known_state()
+        return bool(state and not 0 < state.confirms_from < put.version and not (put.origin or put.part))
+
     def may_be_acknowledged(loss: Loss) -> bool:
-        """A put with no outcome was acknowledged to nobody, unless a failover has voided that outcome."""
+        """A put that awaited its outcome in vain was acknowledged to nobody, unless a failover has voided that."""
         put = loss.intent
         overtaken = 0 < put.basis < heads[put.key].version
-        return loss.certain or (not overtaken and any(put.version < below for _, below in voids))
+        in_doubt = needed_no_outcome(put) or any(put.version < below for _, below in voids)
+        return loss.certain or (in_doubt and not overtaken)
 
     if not (puts := [loss.intent for loss in losses if not loss.intent.deleted and may_be_acknowledged(loss)]):
         return []
@@ -111,7 +117,7 @@ async def _awaited(
         lines, head = known[put.key].of_write(put.version), heads[put.key]
         if not lines and put.version < head.version and epoch_of(put.version) == epoch_of(head.version):
             return False
-        return put.version in certain or all(line.operation != DAMAGE for line in lines)
+        return put.version in certain or needed_no_outcome(put) or all(line.operation != DAMAGE for line in lines)
 
     certain = {loss.intent.version for loss in losses if loss.certain}
     puts = list(filter(counts, puts))

@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable, Iterable, Sequence
 from typing import TYPE_CHECKING, TypeVar
 
 from siteswitch.protocol.cases import Finding, FindingState
-from siteswitch.protocol.journal import LANES, Lane, Loss
+from siteswitch.protocol.journal import LANES, Lane, Loss, State
 from siteswitch.protocol.keys import Head, Key, Revision, key_hash
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime.limiter import Limiter
@@ -44,6 +44,8 @@ class Stores:
         self.cells = [self._cell(index) for index in range(len(self.rows))]
         self.hashing: dict[ObjectId, asyncio.Task[list[bytes | None]]] = {}
         """The large bodies that are being read for their digests."""
+        self.known_state: Callable[[], State | None] = lambda: None
+        """The journal's, as this process last heard it. Only that says which release acknowledged a put."""
 
     def _cell(self, shard: int) -> Cell:
         bodies = {name: b.by_shard[shard] if isinstance(b, Buckets) else b for name, b in self.bodies.items()}

@@ -6,6 +6,7 @@ from siteswitch.protocol import operations
 from siteswitch.protocol.journal import UNCONFIRMED, Fate
 from siteswitch.protocol.keys import Revision, Write
 from siteswitch.protocol.requests import choosing
+from siteswitch.protocol.salvage import is_salvaged
 from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import Version, show
 from siteswitch_lab.simulation.clients import Attempt, Record
@@ -26,9 +27,23 @@ class Custody:
     def _judge_release(self, site: str, version: Version) -> None:
         """A site is about to drop its stranded copy of this write."""
         write = self._storage.committed.get(version)
+        if write and self._is_an_untold_parcel(write.revision):
+            return
         if write and not (self._has_ended(write.revision) or self._repeats_an_applied_try(write)):
             what = f"{write.revision.key[1]} {show(version)}"
             self._world.events.offend(_RULE, f"{site} dropped the stranded write {what}, which had not ended")
+
+    def _is_an_untold_parcel(self, put: Revision) -> bool:
+        """A restore took its row, so only its parcel is left. It had to wait for its outcome, and got no answer."""
+        shards = {name: one.shard(put.key) for name, one in self._storage.sites.items()}
+        copies = (table.get(put.version) for s in shards.values() for table in (s.tables.revisions, s.tables.stranded))
+        tries = [one for one in self._record.attempts if (one.change.key, one.change.data) == (put.key, put.data)]
+        return (
+            all(map(is_salvaged, filter(None, copies)))
+            and put.version in shards[self._storage.committed_at[put.version]].taken
+            and bool(tries)
+            and not any(one.outcome == "acknowledged" or one.change.may_be_early(self._world.layout) for one in tries)
+        )
 
     def _repeats_an_applied_try(self, resend: Write) -> bool:
         """It committed ahead of its own first try, which the failover then applied from the journal, and kept."""
