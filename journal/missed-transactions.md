@@ -17,3 +17,5 @@ We had assumed that nothing says which rows belong together, since that part of 
 **Later rows that refer to it** are acknowledged writes, so no cascade runs unasked. Their foreign key is broken until the conflict is settled, and it cannot be settled while they remain. Our first version let that cascade delete rows whose own move to another parent was still a conflict, as an independent check showed. Such a choice is now refused.
 
 **A `DELETE` that matched nothing** may have been meant for a missed row. It leaves a bookmark, which the replay reads once it has locked its tables, so that no such statement is still open. If a table stays locked for 10 s, nothing more is replayed, and the deleted rows are withheld.
+
+**A key that is deleted and inserted again** in one transaction has a single revision. A second one, for a tombstone, would change how every transaction is counted, placed and undone. A flag in the intent is gone once the keepers forget the void range, and earlier releases could not decode it among the rows' names. We tried neither. The mark is in the revision's data, where earlier releases ignore it. That revision is not collected while the other site, unless it was given up on, has yet to verify it.

@@ -12,4 +12,4 @@
 
 **Test.** tests/simulation/test_lost_keys.py and tests/adoption/test_losses.py.
 
-**Still open.** A key that one transaction deletes and inserts again is journaled as an edit. If that transaction no longer fits, the old row is served until its conflict is settled.
+An independent check of that fix found [two gaps](missed-delete-taken-for-an-edit.md).

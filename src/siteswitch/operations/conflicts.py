@@ -17,7 +17,7 @@ from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.findings import choose, was_kept
 from siteswitch.protocol.keys import Head, Key, Revision, Write
 from siteswitch.protocol.requests import choosing
-from siteswitch.protocol.transactions import is_row
+from siteswitch.protocol.transactions import is_row, plain_data
 from siteswitch.protocol.versions import Version, show
 from siteswitch.recovery.losses.accounts import expect_whole
 from siteswitch.recovery.repair.dates import dated_anew
@@ -169,7 +169,7 @@ async def _kept_already(site: Site, conflicts: Sequence[Finding]) -> Version:
         return max(requests[request] for request in made)
     for conflict in (conflict for conflict in conflicts if conflict.claim and is_row(key)):  # A row has no request.
         stranded, current = await _row(site, conflict), await site.stores.newest(key)
-        if stranded and current and (stranded.deleted, stranded.data) == (current.deleted, current.data):
+        if stranded and current and stranded.deleted == current.deleted and plain_data(stranded) == plain_data(current):
             return conflict.version
     return 0
 

@@ -19,7 +19,8 @@ class Missed:
     """None if it is not at hand."""
     head: Head | None
     last_delete: Version
-    """Among the missed writes, or 0."""
+    """Among the missed writes, or 0. A row that its transaction deleted and inserted again counts too."""
+    deletes: bool
     is_conflict: bool
 
     @property
@@ -29,10 +30,6 @@ class Missed:
     @property
     def is_served(self) -> bool:
         return bool(self.head and not self.head.deleted)
-
-    @property
-    def deletes(self) -> bool:
-        return self.last_delete == self.version
 
     @property
     def is_undead(self) -> bool:
@@ -59,7 +56,7 @@ def _wholes(missed: Sequence[Missed], transactions: Iterable[Sequence[Intent]]) 
     """The smallest sets that split no transaction, oldest first. One that lacks a part is left out.
 
     Transactions that share a row go together, since the later one's values build on the earlier one's. If any row's
-    transaction is unknown, all go together. A set that only deletes is taken row by row: each stands anyway.
+    transaction is unknown, all go together.
     """
     rows = {one.key: one for one in missed}
     sets: dict[Key, set[Key]] = {}
@@ -74,9 +71,6 @@ def _wholes(missed: Sequence[Missed], transactions: Iterable[Sequence[Intent]]) 
     touched = list({id(sets[key]): sets[key] for key in rows if key in sets}.values())
     if any(one.version not in named for one in missed):
         touched = [set(rows).union(*touched)]
-    found: list[list[Missed]] = []
-    for keys in touched:
-        if all(key in rows and rows[key].version >= last.get(key, 0) for key in keys):
-            whole = sorted((rows[key] for key in keys), key=lambda one: one.version)
-            found += [[one] for one in whole] if all(one.deletes for one in whole) else [whole]
+    complete = (keys for keys in touched if all(key in rows and rows[key].version >= last.get(key, 0) for key in keys))
+    found = (sorted((rows[key] for key in keys), key=lambda one: one.version) for keys in complete)
     return sorted(found, key=lambda whole: whole[0].version)

@@ -14,7 +14,7 @@ import msgspec
 from msgspec.structs import replace
 
 from siteswitch.protocol.journal import UNCONFIRMED, Fate, Intent, Loss
-from siteswitch.protocol.keys import MAX_NAME_BYTES, Key
+from siteswitch.protocol.keys import MAX_NAME_BYTES, Key, Revision
 from siteswitch.protocol.versions import Version
 
 TABLE = "table:"
@@ -29,6 +29,7 @@ LEFT_OUT = "its transaction was never acknowledged, and is left out at both site
 DELETED_SINCE = "rows deleted since {}"
 """The name of a bookmark. Since the void that ends at this version, a DELETE may have been meant for a row that only
 the other site has. It names no key, so it has left no tombstone."""
+_ANEW = b', "anew": true}'
 _decode_names = msgspec.msgpack.Decoder(list[tuple[str, str, bool]]).decode
 
 
@@ -111,6 +112,16 @@ class Order:
 
 def is_row(key: Key) -> bool:
     return key[0].startswith(TABLE)
+
+
+def follows_a_delete(row: Revision) -> bool:
+    """Its transaction deleted the key, and then used it again. See `with_delete` in sql/adopted/carrying.sql."""
+    return is_row(row.key) and row.data.endswith(_ANEW)
+
+
+def plain_data(row: Revision) -> bytes:
+    """As an edit to the same values would have left it."""
+    return row.data.removesuffix(_ANEW) + b"}" if follows_a_delete(row) else row.data
 
 
 def table_of(kind: str) -> str:

@@ -18,7 +18,7 @@ from siteswitch.protocol.holes import is_hole
 from siteswitch.protocol.journal import Loss, State
 from siteswitch.protocol.keys import Key, Revision
 from siteswitch.protocol.missed import Missed, wholes
-from siteswitch.protocol.transactions import is_row
+from siteswitch.protocol.transactions import follows_a_delete, is_row
 from siteswitch.protocol.trust import Verified
 from siteswitch.protocol.versions import Version
 from siteswitch.recovery.rejoin.voided import voided_transactions
@@ -103,12 +103,14 @@ async def _gather(site: Site, losses: dict[Key, dict[Version, Loss]], *, with_va
     found |= {row.version: row for stores in (site.stores, site.peer) for row in await stores.stranded(keys)}
     lines = {f.version: f for f in await site.stores.findings_of(keys) if f.state in ("open", "conflict")}
     heads = await site.stores.heads(keys)
+    anew = {version for version, row in found.items() if follows_a_delete(row)}
     for key, of_key in losses.items():
         committed = [version for version in of_key if version in found or version in certain]
         if last := max((version for version in committed if version in lines), default=0):
-            deleted = max((v for v in committed if v <= last and of_key[v].intent.deleted), default=0)
-            revision = found.get(last) if with_values or deleted == last else None
-            missed.append(Missed(key, last, revision, heads.get(key), deleted, lines[last].state == "conflict"))
+            deleted = max((v for v in committed if v <= last and (of_key[v].intent.deleted or v in anew)), default=0)
+            deletes, is_conflict = of_key[last].intent.deleted, lines[last].state == "conflict"
+            revision = found.get(last) if with_values or deletes else None
+            missed.append(Missed(key, last, revision, heads.get(key), deleted, deletes, is_conflict))
     return missed
 
 
