@@ -650,6 +650,20 @@ def test_a_small_put_in_a_stall_must_be_listed_if_it_went_bare(bare):
     assert failures(Run().play(before_failover=stall)) == ({"complete_report": VICTIM} if bare else {})
 
 
+@pytest.mark.parametrize("case", ["arrived", "seen only at the old site", "bare"])
+def test_a_stalled_put_needs_no_line_if_an_unanswered_carried_one_has_replaced_it(case):
+    def stall(run):
+        run.step("plan", "drill", untested=[], carry_bytes=None)
+        run.step("fault", "stall", "rows")
+        run.write("victim", bare=True)
+        run.replay("victim", run.write("victim", status=NO_ANSWER, bare=case == "bare"))
+        run.read("victim")
+
+    hooks = {"after_failover": lambda run: run.write("victim")} if case == "seen only at the old site" else {}
+    expected = {} if case == "arrived" else {"complete_report": VICTIM}
+    assert failures(Run().play(before_failover=stall, **hooks)) == expected
+
+
 def close_as_unavailable(run):
     for call in run.calls:
         if (call.phase, call.key) == ("closing", "victim"):

@@ -60,6 +60,19 @@ def _nothing_can_arrive(history: History, failover: Failover, survey: Step) -> s
     return {kind for kind, stores in (("page", {"content", "blobs"}), ("media", {"blobs"})) if stores <= stalled}
 
 
+def _was_replaced(history: History, failover: Failover, key: Key, version: int) -> bool:
+    """By a carried put that took effect unanswered. The new site served it under the old epoch, so it arrived."""
+    writes = history.keys[key].writes
+    return any(
+        (read.status, read.site, epoch_of(read.version)) == (200, failover.site, epoch_of(version))
+        and read.version > version
+        and read.sent > failover.step.end
+        and read.write in writes
+        and history.may_be_carried(writes[read.write].calls[0])
+        for read in history.keys[key].reads
+    )
+
+
 def _check_stalled_writes(history: History, failover: Failover, ledger: Ledger) -> None:
     """What was written while its store was stalled cannot have arrived, even if a later write now hides the loss.
 
@@ -75,6 +88,8 @@ def _check_stalled_writes(history: History, failover: Failover, ledger: Ledger) 
     for key, key_history in history.keys.items():
         last = next((c for c in reversed(key_history.acknowledged) if failover.exposes(c.version)), None)
         if last is None or last.method != "PUT" or history.writer_of(epoch_of(last.version)) == failover.site:
+            continue
+        if _was_replaced(history, failover, key, last.version):
             continue
         began = -math.inf if history.may_be_carried(last) else key_history.writes[last.write].began
         if began > since[last.kind] and not key_history.may_be_absent(last.version, failover.step.end):
