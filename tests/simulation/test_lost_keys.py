@@ -178,7 +178,7 @@ async def rejoin_with_unseen_deletes_of_rows(scene):
     for site in world.storage.sites.values():
         unchanged, changed = (site.rows[0].head((KIND, name)) for name in names)
         assert (unchanged.deleted, changed.version) == (True, later.revisions[0].version)
-    assert [states(scene, (KIND, name)) for name in names] == [["restored"], ["conflict"]]
+    assert [states(scene, (KIND, name)) for name in names] == [["conflict"], ["conflict"]]
 
 
 def test_a_missed_delete_of_a_row_stands_at_the_rejoin_and_spares_a_later_write():
