@@ -334,6 +334,8 @@ class Observer:
         standby = site.config.peer_of(state.writer)
         if (
             keys
+            # A site that has come back may have lost a store, which its marks show only once it has rejoined.
+            and status.sites[standby].state not in ("fenced", "rejoining")
             and not self._flaws.get(standby)
             and all(self._marks(standby).get(store, 0) >= journal.tip.start for store in DURABLE)
         ):
