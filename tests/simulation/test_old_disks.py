@@ -119,6 +119,29 @@ def test_both_sites_cannot_vouch_for_a_keeper_that_restarted_while_the_witness_w
     assert holds(restart_the_writer_on_a_snapshot_without_the_witness, Layout())
 
 
+async def empty_both_other_places_keepers(world, clients, faults, operator):
+    stage, others = Stage(world, clients, faults, operator), ("west", "witness")
+    await asyncio.sleep(4)
+    with faults.stopped(*others):
+        await asyncio.sleep(1)
+        for place in others:
+            world.disks[f"{place}-keeper-0"] = world.new_disk()
+    await asyncio.sleep(8)
+    journal = world.services["east-controller-0"]._site.journal
+    tips = await world.ask("east-controller-0", journal.ask(Peek(), 1), 5)
+    [problem] = of_journal("east", world.state(), journal.places, tips)
+    assert "failover --to east --confirm-down west --confirm-down witness --accept-missed-deletes" in problem.fix
+    with faults.stopped(*others):
+        await operator.order(Failover("east", confirm_down=others, accept_missed_deletes=True))
+    await asyncio.sleep(8)
+    assert (await operator.order(Rejoin("west"))).outcome == "done"
+    return (await stage.put(FILE, "east")).outcome == "acknowledged"
+
+
+def test_check_names_the_way_out_when_both_other_places_have_lost_their_keepers_disks():
+    assert holds(empty_both_other_places_keepers, Layout())
+
+
 async def crash_a_switch_s_new_site_without_the_witness(world, clients, faults, operator):
     crashed = ("west-keeper-0", "west-scribe-0")
     await asyncio.sleep(4)

@@ -16,7 +16,7 @@ from siteswitch.protocol import quorum
 from siteswitch.protocol.cases import Problem, Writes
 from siteswitch.protocol.journal import State, Store
 from siteswitch.protocol.messages.readiness import Process
-from siteswitch.protocol.tips import Tips, decisive, in_doubt
+from siteswitch.protocol.tips import Tips, decisive, in_doubt, remembering
 from siteswitch.protocol.trust import RolledBack, Trust, Verified
 from siteswitch.protocol.versions import Version
 
@@ -136,6 +136,13 @@ def of_keepers(names: Iterable[str], tips: Tips) -> Iterator[Problem]:
 
 def without_quorum(writer: str, places: quorum.Places, tips: Tips) -> tuple[str, str]:
     """The problem and its fix."""
+    if quorum.holding(places, remembering(tips)) == [writer] and len(quorum.holding(places, tips)) == len(places) > 2:
+        emptied = sorted(places.keys() - {writer})
+        flags = " ".join(f"--confirm-down {place}" for place in emptied)
+        return (
+            f"It takes no writes, since the keepers of {' and '.join(emptied)} have all lost their disks.",
+            f"Stop those places, run `failover --to {writer} {flags} --accept-missed-deletes`, start them, and `rejoin`.",
+        )
     if not (waiting := in_doubt(places, tips)):
         return "Fewer than two places answer, so it takes no writes.", "Start the keepers, or mend the links."
     keepers, silent = waiting
