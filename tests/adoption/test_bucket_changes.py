@@ -387,6 +387,19 @@ async def test_headers_that_old_code_replaces_are_followed(app, old):
         assert (await opened.get("media", "retyped")).original.headers["Content-Type"] == "text/x-later"
 
 
+async def test_headers_that_old_code_replaces_are_not_written_over(app, old):
+    old.put("contested", b"<b>", ContentType="text/html")
+    app.must("adopt")
+    await through_the_guard(app, "contested", b"<i>")
+    old.put("contested", b"<b>", ContentType="text/plain")
+    [problem] = app.must("adopt", "--remove", outcome="needs_attention")["problems"]
+    assert problem.startswith("1 files of media were written both")
+    assert old.s3.head_object(Bucket="uploads", Key="contested")["ContentType"] == "text/plain"
+    old.delete("contested")
+    app.must("adopt", "--remove")
+    assert old.get("contested") == b"<i>"
+
+
 async def test_a_corrected_prefix_has_a_first_copy_of_its_own(app, old):
     old.put("public/banner", b"banner")
     source = '\n[adopt]\nbuckets.media = {{ site = "east", bucket = "uploads", prefix = "{}" }}\n'

@@ -11,7 +11,7 @@ from siteswitch.protocol.keys import Head
 from siteswitch.protocol.objects import recorded
 from siteswitch.protocol.originals import Original
 from siteswitch.runtime.tasks import each
-from siteswitch.stores.adopted_bucket import Archived
+from siteswitch.stores.adopted_bucket import Archived, Listed
 from siteswitch.stores.postgres.file_notes import keys_with_work
 from siteswitch.stores.wholeness import load_body
 
@@ -54,6 +54,8 @@ class GiveBack:
             # Old code may have replaced or deleted the object, but a bucket is emptied only after its first copy.
             if not listed and file.head.body and (self._finished or self._files.may_have_been_finished(file)):
                 await self._write(file, is_listed=False)
+        elif listed and await self._has_others_headers(listed, file):
+            self._troubles.note(CLASH, name)
         elif not listed or file.agreed_on(listed.etag):
             await self._write(file, is_listed=bool(listed))
         else:
@@ -61,6 +63,13 @@ class GiveBack:
                 await self._compare(file)
             except Archived:
                 self._troubles.note(ARCHIVED, name)
+
+    async def _has_others_headers(self, listed: Listed, file: File) -> bool:
+        """Old code has replaced the headers alone. They are the file's own if an earlier run broke off."""
+        if not (file.agreed_on(listed.etag) and await self._bucket.has_new_headers(listed, file.agreed)):
+            return False
+        found = await self._bucket.describe(listed.name)
+        return bool(found and found.headers != await self._headers(file.head))
 
     async def _compare(self, file: File) -> None:
         """With an object that is not the one on record. Its bytes may still show that it is one of the file's own."""
