@@ -293,6 +293,19 @@ def test_no_probe_passes_over_a_cache_from_an_old_snapshot(app, gateways):
             assert gateways.probe(app.writer, "/readable") == 503 or not cache.exists("page")
 
 
+def test_no_probe_passes_over_an_old_snapshot_that_cannot_be_emptied(app, gateways):
+    with redis.Redis.from_url(cache_url(app.lab, app.writer)) as cache:
+        wait_for(app.lab.folder, "reads", lambda: gateways.probe(app.writer, "/readable") == 200)
+        cache.execute_command("ACL", "SETUSER", "default", "-flushdb")
+        try:
+            cache.mset({"page": "old", MARKER: "an earlier era"})
+            assert gateways.probe(app.writer, "/readable") == 503
+        finally:
+            cache.execute_command("ACL", "SETUSER", "default", "+flushdb")
+        wait_for(app.lab.folder, "writes", lambda: gateways.probe(app.writer, "/writable") == 200)
+        assert not cache.exists("page")
+
+
 async def test_a_new_writer_serves_neither_a_draft_nor_its_old_cache(app, gateways):
     def cents():
         with gateways.connect("west") as connection:

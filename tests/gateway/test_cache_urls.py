@@ -10,6 +10,8 @@ def test_a_url_with_one_database_is_taken(url):
     assert names_one_database(url)
 
 
-@pytest.mark.parametrize("rest", ["h/1/cache", "h/1/2", "h/one", "h/1?db=2", "h?db=", "h?db=1&db=2", ":6379#p@h/1"])
+@pytest.mark.parametrize(
+    "rest", ["h/1/cache", "h/1/2", "h/one", "h/1?db=2", "h?db=", "h?1", "h?db=1&db=2", ":6379#p@h/1"]
+)
 def test_a_url_that_the_client_would_read_in_part_is_refused(rest):
     assert not names_one_database(f"redis://{rest}")

@@ -19,10 +19,11 @@ def names_one_database(url: str) -> bool:
         parts = urlsplit(url)
     except ValueError:
         return False
-    named = {value for name, value in parse_qsl(parts.query, keep_blank_values=True) if name == "db"}
+    options = parse_qsl(parts.query, keep_blank_values=True)
+    named = {value for name, value in options if name == "db"}
     if parts.scheme != "unix" and parts.path.strip("/"):
         named.add(parts.path.strip("/"))
-    is_whole = parts.scheme in ("redis", "rediss", "unix") and "#" not in url
+    is_whole = parts.scheme in ("redis", "rediss", "unix") and "#" not in url and all(value for _, value in options)
     return is_whole and len(named) <= 1 and all(re.fullmatch("[0-9]{1,9}", one) for one in named)
 
 

@@ -6,7 +6,7 @@ import secrets
 from contextlib import suppress
 
 from redis.asyncio import Redis
-from redis.exceptions import RedisError
+from redis.exceptions import AuthenticationError, RedisError, ResponseError
 
 from siteswitch.config import ConfigError
 from siteswitch.config.cache_urls import UNCLEAR, names_one_database
@@ -65,6 +65,7 @@ class CacheEmptyingGuard(Guard):
         await self.expect_read()
         with suppress(RedisError, TimeoutError):
             await asyncio.wait_for(self._empty_once(), _PROBE_S)
+        await self.expect_read()
 
     async def stop_reading(self) -> None:
         await super().stop_reading()
@@ -72,8 +73,12 @@ class CacheEmptyingGuard(Guard):
 
     async def _empty_once(self) -> None:
         """The marker spares it from being emptied again by each of the site's gateways, and at each of their starts."""
-        if await self._cache.register_script(_EMPTY_ONCE)(_KEYS, [era := self._viewer.era]):
-            log.info("emptied the application's cache")
+        try:
+            if await self._cache.register_script(_EMPTY_ONCE)(_KEYS, [era := self._viewer.era]):
+                log.info("emptied the application's cache")
+        except (ResponseError, AuthenticationError):  # It answers others, and nothing shows which era it holds.
+            self._emptied_in = ""
+            raise
         self._emptied_in = era
 
     async def _watch(self) -> None:
