@@ -18,7 +18,7 @@ pytestmark = pytest.mark.defaults
 LOOK, PAY = "SELECT title FROM public.wiki_page", "INSERT INTO public.wiki_page VALUES (%s, 'text')"
 JOB = """
 import sys
-from django.db import IntegrityError, OperationalError, connection
+from django.db import IntegrityError, OperationalError, ProgrammingError, connection
 from siteswitch.guard import Unavailable
 def count(sql):
     cursor = connection.cursor()
@@ -28,6 +28,8 @@ def count(sql):
 for title in map(str.strip, sys.stdin):
     try:
         print({}, flush=True)
+    except ProgrammingError as error:
+        print(f'"{{title}}"' in str(error), flush=True)
     except (IntegrityError, OperationalError, Unavailable) as error:
         print(isinstance(error, IntegrityError) or "55000" in str(error), flush=True)
 """
@@ -35,6 +37,7 @@ WAYS = ("query", "stream", "clash", "block", "block's clash", "request", "job", 
 STATEMENTS = {
     "copy": "CREATE TEMP TABLE {0} (t text); INSERT INTO {0} SELECT title FROM wiki_page WHERE title = '{0}'",
     "new table": "CREATE TEMP TABLE new_{0} AS SELECT FROM wiki_page WHERE title = '{0}'",
+    "cast": "SELECT title::text::regclass FROM wiki_page WHERE title = '{0}'",
     "own error": "DO $$BEGIN PERFORM FROM wiki_page WHERE title = '{0}';"
     "IF FOUND THEN RAISE SQLSTATE '55000'; END IF; END$$",
 }
@@ -61,6 +64,8 @@ def _count(connection, sql, title):
         cursor = connection.execute(sql.format(title))
     except psycopg.OperationalError as error:
         return error.sqlstate == "55000"
+    except psycopg.errors.UndefinedTable as error:
+        return f'"{title}"' in str(error)
     cursor.nextset()
     return cursor.rowcount > 0
 

@@ -36,8 +36,8 @@ _LAST_REPLIES = {
     wire.CALL: b"Z",
 }
 _FLUSH = wire.message(wire.FLUSH)
-_BLIND_ERRORS = (b"25", b"40", b"42", b"55", b"57")
-"""The server's own errors of these classes tell nothing of rows: a transaction's state, syntax, locks, cancels."""
+_BLIND_ERRORS = (b"25", b"40", b"55", b"57")
+"""The server's own errors of these classes tell nothing of rows: a transaction's state, locks, cancels."""
 _TELLS_OF_ROWS = re.compile(rb"SELECT|FETCH|MOVE|CALL|DO|.* 0$")
 """Such tags. The count of a statement that has changed rows holds only if they commit, which waits for all before."""
 _UNCONFIRMED_BYTES = 1 << 20
