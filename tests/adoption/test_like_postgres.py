@@ -51,10 +51,10 @@ CREATE CONSTRAINT TRIGGER soon AFTER INSERT ON invoices DEFERRABLE FOR EACH ROW 
 def connect(app):
     """To the writer's gateway, unless a site is given."""
 
-    def connect(site=None):
+    def connect(site=None, **options):
         if not site:
             wait_for(app.lab.folder, "writes", lambda: gateways.probe(app.writer, "/writable") == 200)
-        return gateways.connect(site or app.writer, autocommit=True)
+        return gateways.connect(site or app.writer, autocommit=True, **options)
 
     asyncio.run(app.everywhere(TABLES))
     asyncio.run(app.sql("east", "INSERT INTO events SELECT FROM generate_series(1, 40); DELETE FROM events"))
@@ -257,13 +257,42 @@ async def test_adopt_checks_a_foreign_key_by_its_own_operator(app, connect):
     assert app.must("adopt")["problems"] == []
 
 
-def test_a_failover_loses_no_setval(app, connect):
-    with connect() as client:
+@pytest.fixture(scope="module")
+def ids_after_a_failover(app, connect):
+    """Each table's next id. Its sequence was set to 900,000,000 or more, which the standby had not seen."""
+    asyncio.run(
+        app.everywhere(
+            """CREATE USER deputy NOINHERIT PASSWORD 'secret' IN ROLE shop; CREATE USER visitor PASSWORD 'secret';
+            SET ROLE shop;
+            CREATE FUNCTION reserve() RETURNS bigint SECURITY DEFINER RETURN setval('bills_id_seq', 900000000)"""
+        )
+    )
+    with connect() as client, connect(user="deputy") as deputy, connect(user="visitor") as visitor:
         app.lab.cut("east", "west")
         client.execute("SELECT setval('orders_id_seq', 900000000)")
         client.execute("INSERT INTO jobs VALUES (3); SELECT setval('users_id_seq', 900000001, false)")
+        deputy.execute("SET ROLE shop; SELECT setval('lines_id_seq', 900000000)")
+        visitor.execute("SELECT reserve()")
+        client.execute("DO $$ BEGIN PERFORM setval('events_id_seq', 900000000); COMMIT; END $$")
     app.lab.cut(app.writer, "witness")
     app.fail_over()
     with connect() as client:
-        for table in ("orders", "users"):
-            assert value(client, f"INSERT INTO {table} DEFAULT VALUES RETURNING id") > 900000000
+        tables = ("orders", "users", "lines", "bills", "events")
+        return {table: value(client, f"INSERT INTO {table} DEFAULT VALUES RETURNING id") for table in tables}
+
+
+UNTOLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/failover-lost-a-setval.md")
+
+
+@pytest.mark.parametrize(
+    "table",
+    [
+        pytest.param("orders", id="by itself"),
+        pytest.param("users", id="beside a row"),
+        pytest.param("lines", id="after SET ROLE"),
+        pytest.param("bills", id="with a function's rights alone", marks=UNTOLD),
+        pytest.param("events", id="in a block that commits", marks=UNTOLD),
+    ],
+)
+def test_a_failover_loses_no_setval(ids_after_a_failover, table):
+    assert ids_after_a_failover[table] > 900000000

@@ -55,6 +55,16 @@ EXCEPTION WHEN object_not_in_prerequisite_state THEN
     RETURN false;
 END $$;
 
+-- With its own rights, or after SET ROLE.
+CREATE FUNCTION caller_may_use(sequence regclass) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    IF has_sequence_privilege(caller(), sequence, 'SELECT, USAGE, UPDATE') THEN
+        RETURN true;
+    END IF;
+    RETURN EXISTS (SELECT FROM pg_roles r WHERE pg_has_role(caller(), r.oid, 'MEMBER')
+                   AND has_sequence_privilege(r.oid, sequence, 'SELECT, USAGE, UPDATE'));
+END $$;
+
 -- As `all_numbers`, for those of the `used` sequences that this session may have moved.
 CREATE FUNCTION moved_numbers(used regclass[]) RETURNS jsonb LANGUAGE plpgsql AS $$
 BEGIN
@@ -64,7 +74,7 @@ BEGIN
             JOIN adopted USING (relation) WHERE enforced)
         SELECT coalesce(jsonb_object_agg(kind, numbers), '{}') FROM (
             SELECT kind, jsonb_object_agg(name, last_number(sequence)) AS numbers FROM own
-            WHERE has_sequence_privilege(caller(), sequence, 'SELECT, USAGE, UPDATE') AND may_have_set(sequence) GROUP BY kind) kinds);
+            WHERE caller_may_use(sequence) AND may_have_set(sequence) GROUP BY kind) kinds);
 END $$;
 
 -- Only for the writer. The standby's sequences are ahead by numbers that nobody drew.
