@@ -129,6 +129,8 @@ async def silence_a_shard(world, clients, faults, operator):
             assert {line.key for line in await ask(desk.findings(failover.id, without=[1]))} == others
             assert sum((await ask(desk.report(None, [1])))[1].values()) == len(others) > 0
             assert await ask(desk.unsettled([1])) == {failover.id}
+            silence.setattr(desk._site.stores.cells[1].rows, "bookmarks", fail)
+            assert (await ask(desk.report("damage", [1])))[0].stores_verified is False
 
 
 def test_a_report_names_a_missing_file_and_outlasts_a_silent_shard():

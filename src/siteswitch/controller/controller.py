@@ -309,7 +309,7 @@ class Controller:
             if state.sites[self._site.peer_name].standing == "member":
                 await self._colleagues.pull()
         if operation == cases.DAMAGE:
-            verified = await is_compared(self._site)
+            verified = not without and await is_compared(self._site)
             found: Operation | None = Operation(
                 operation, operations.Audit(), "the auditors", 0, outcome="done", stores_verified=verified
             )
