@@ -141,7 +141,7 @@ def without_quorum(writer: str, places: quorum.Places, tips: Tips) -> tuple[str,
         flags = " ".join(f"--confirm-down {place}" for place in emptied)
         return (
             f"It takes no writes, since the keepers of {' and '.join(emptied)} have all lost their disks.",
-            f"Stop those places, run `failover --to {writer} {flags} --accept-missed-deletes`, start them, and `rejoin`.",
+            f"Stop them, run `failover --to {writer} {flags} --accept-missed-deletes`, start them, and `rejoin`.",
         )
     if not (waiting := in_doubt(places, tips)):
         return "Fewer than two places answer, so it takes no writes.", "Start the keepers, or mend the links."
