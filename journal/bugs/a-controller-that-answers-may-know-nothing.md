@@ -10,4 +10,4 @@
 
 **Cost.** `resume` can run twice.
 
-**Test.** `ask_the_old_site`, `restart_the_controller_without_its_database` and `lose_touch_with_a_rehearsal`.
+**Test.** `ask_the_old_site`, in tests/simulation/test_controllers_knowledge.py. Also `restart_the_controller_without_its_database` and `lose_touch_with_a_rehearsal`, in tests/simulation/test_pause_hooks.py.

@@ -10,4 +10,4 @@
 
 **Cost.** One task for each commit.
 
-**Test.** See the two tests of cancelled commits, in tests/simulation/test_acknowledgements.py.
+**Test.** `test_a_cancelled_commit_holds_up_no_other` and `test_a_large_commit_that_is_cancelled_twice_is_settled`, in tests/simulation/test_acknowledgements.py.

@@ -12,4 +12,4 @@ The first fix tried only the newest that was sent, and a second independent chec
 
 **Cost.** A report checks one more body for each late parcel.
 
-**Test.** tests/simulation/test_parcels_in_recovery.py.
+**Test.** `test_a_late_parcel_does_not_hide_the_carried_one_beneath_it`, in tests/simulation/test_parcels_in_recovery.py.

@@ -10,4 +10,4 @@
 
 **Cost.** None otherwise.
 
-**Test.** tests/simulation/test_parcels_in_recovery.py.
+**Test.** `test_puts_go_bare_until_the_other_site_has_held_the_key`, in tests/simulation/test_parcels_in_recovery.py.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** tests/simulation/test_parcels_in_recovery.py.
+**Test.** `test_a_lost_put_needs_no_line_if_the_one_that_overtook_it_was_replaced`, in tests/simulation/test_parcels_in_recovery.py.

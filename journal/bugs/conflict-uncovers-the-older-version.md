@@ -10,4 +10,4 @@
 
 **Cost.** The key answers 503 until it is written again or the conflict is settled.
 
-**Test.** tests/simulation/test_withheld_keys.py.
+**Test.** `test_a_key_and_its_pages_wait_for_the_conflict_above_its_head`, in tests/simulation/test_withheld_keys.py.

@@ -12,4 +12,4 @@ The first fix looked at the condition that the guard substitutes after an incomp
 
 **Cost.** A conditional put with no body makes one more query.
 
-**Test.** tests/simulation/test_lost_keys.py.
+**Test.** `test_a_create_only_put_cannot_take_a_lost_files_name`, in tests/simulation/test_lost_keys.py.

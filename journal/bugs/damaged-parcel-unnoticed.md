@@ -10,4 +10,4 @@
 
 **Cost.** 4 bytes for each parcel, and one file read every 2 s. Release 0.6.0 cannot read the new files. Its own are read unchecked.
 
-**Test.** tests/journal/test_parcels.py and tests/simulation/test_parcels_in_recovery.py.
+**Test.** `test_a_harmed_file_is_noticed_once_and_a_new_copy_takes_its_place`, in tests/journal/test_parcels.py. Also `test_a_keeper_fetches_a_parcel_again_that_is`, in tests/simulation/test_parcels_in_recovery.py.

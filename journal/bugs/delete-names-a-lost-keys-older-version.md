@@ -10,4 +10,4 @@
 
 **Cost.** One more query for each delete that names a version.
 
-**Test.** tests/simulation/test_withheld_keys.py.
+**Test.** `test_a_delete_that_names_a_version_of_a_lost_key_is_refused_as_unavailable`, in tests/simulation/test_withheld_keys.py.

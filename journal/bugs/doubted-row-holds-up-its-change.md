@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** tests/simulation/test_lost_keys.py.
+**Test.** `test_a_row_that_neither_site_has_holds_up_no_older_change`, in tests/simulation/test_lost_keys.py.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `rehearse_as_a_dry_run`.
+**Test.** `rehearse_as_a_dry_run`, in tests/simulation/test_pause_hooks.py.

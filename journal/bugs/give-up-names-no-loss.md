@@ -10,4 +10,4 @@
 
 **Cost.** None. The summary does not tell which of those pages got all their files back.
 
-**Test.** `give_up_a_listed_file`.
+**Test.** `give_up_a_listed_file`, in tests/simulation/test_controllers_knowledge.py.

@@ -10,4 +10,4 @@
 
 **Cost.** A resend of that put is refused, as after any delete.
 
-**Test.** tests/simulation/test_collected_revisions.py.
+**Test.** `test_a_key_that_is_given_up_with_nothing_left_gets_a_tombstone`, in tests/simulation/test_collected_revisions.py.

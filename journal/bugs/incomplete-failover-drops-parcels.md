@@ -10,4 +10,4 @@
 
 **Cost.** With a place down, a put takes two round trips. A put that was in flight may leave a conflict. Keepers erase no parcel during such a rejoin.
 
-**Test.** tests/simulation/test_lost_keys.py.
+**Test.** `test_no_put_is_acknowledged_without_its_outcome_while_a_place_is_silent`, `test_a_give_up_keeps_the_parcel_of_a_put_with_no_outcome_as_a_conflict` and `test_a_rejoin_closes_a_put_that_was_in_flight_without_applying_it`, in tests/simulation/test_lost_keys.py.

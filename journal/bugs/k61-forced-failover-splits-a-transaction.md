@@ -6,7 +6,7 @@
 
 **Cause.** Deletes in a void range stand, since a client may have been told of them. That rule for lone deletes also took those of transactions.
 
-**Fix.** A void range sets aside the deletes of adopted rows with the rest, and each becomes a conflict. Replaying the whole transaction was not tried: the journal that said which rows belong together is void.
+**Fix.** A void range sets aside the deletes of adopted rows with the rest, and each becomes a conflict. Replaying the whole transaction was not tried: the journal that said which rows belong together is void. [A later fix](rejoin-puts-a-deleted-row-back.md) replaced this one, and ended its cost.
 
 **Cost.** Such a row is there again at the old site too, until the operator keeps its delete. The failover that misses a delete needs `--accept-missed-deletes`, and the new site has served the row since then.
 

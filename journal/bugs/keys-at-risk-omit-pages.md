@@ -10,4 +10,4 @@
 
 **Cost.** Up to 5 bytes of journal for each link. A page that lists an older, safe version counts too.
 
-**Test.** tests/simulation/test_lost_keys.py.
+**Test.** `test_the_keys_at_risk_include_the_pages_that_list_one`, in tests/simulation/test_lost_keys.py.

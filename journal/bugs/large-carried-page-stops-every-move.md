@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** tests/simulation/test_parcels_in_recovery.py.
+**Test.** `test_a_body_that_is_copied_in_pieces_comes_whole_from_its_parcel`, in tests/simulation/test_parcels_in_recovery.py.

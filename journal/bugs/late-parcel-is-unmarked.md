@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** tests/simulation/test_parcels_in_recovery.py.
+**Test.** `test_a_put_whose_parcel_is_late_says_that_it_is_bare`, in tests/simulation/test_parcels_in_recovery.py.

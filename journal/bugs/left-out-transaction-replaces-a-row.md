@@ -10,4 +10,4 @@
 
 **Cost.** Such a row may have two conflicts where it had one.
 
-**Test.** tests/simulation/test_lost_keys.py, and that seed.
+**Test.** `test_a_transaction_with_no_outcome_replaces_no_acknowledged_row`, in tests/simulation/test_lost_keys.py. See also that seed.

@@ -10,4 +10,4 @@
 
 **Cost.** One more query for each page of a report.
 
-**Test.** tests/simulation/test_lost_keys.py and tests/api/test_http.py.
+**Test.** `test_a_keys_line_names_a_write_that_was_given_up`, in tests/simulation/test_lost_keys.py. Also `test_a_search_and_the_list_of_what_was_given_up_find_a_write_behind_its_keys_line`, in tests/api/test_http.py.

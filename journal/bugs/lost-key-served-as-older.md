@@ -10,4 +10,4 @@
 
 **Cost.** A lost key, and a listing that comes to it, are unavailable until the repair. A read of the primary also looks in the index of losses.
 
-**Test.** tests/simulation/test_lost_keys.py.
+**Test.** `test_a_key_whose_newest_write_is_lost_is_unavailable_until_it_is`, in tests/simulation/test_lost_keys.py.

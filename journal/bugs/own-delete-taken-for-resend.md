@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** See the test of the harness's own delete, in tests/simulation/test_acknowledgements.py.
+**Test.** `test_the_harness_takes_no_delete_of_its_own_for_a_resend`, in tests/simulation/test_acknowledgements.py.

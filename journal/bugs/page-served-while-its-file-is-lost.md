@@ -10,4 +10,4 @@
 
 **Cost.** Such pages answer 503, and the comparison of the stores adds them to the report. After another upload that lasts until the conflict is settled or the page is edited.
 
-**Test.** tests/simulation/test_withheld_keys.py.
+**Test.** `test_a_page_is_unavailable_while_its_files_newest_write_is_lost` and `test_another_upload_does_not_meet_a_link_to_a_lost_version`, in tests/simulation/test_withheld_keys.py.

@@ -10,4 +10,4 @@
 
 **Cost.** None. A link that takes over 15 s for one reply is still too thin.
 
-**Test.** tests/simulation/test_parcels_in_recovery.py.
+**Test.** `test_parcels_that_queue_on_a_thin_link_are_asked_for_only_once`, in tests/simulation/test_parcels_in_recovery.py.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** The tests of resent completions and of checksums, in tests/adoption/test_gateway_files.py.
+**Test.** `test_a_resent_completion_is_answered_by_a_gateway_that_never_had_the_upload` and `test_a_completion_matches_every_checksum_that_it_gives`, in tests/adoption/test_gateway_files.py.

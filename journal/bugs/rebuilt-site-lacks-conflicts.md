@@ -10,4 +10,4 @@
 
 **Cost.** A full copy takes that much longer.
 
-**Test.** tests/simulation/test_lost_keys.py.
+**Test.** `test_a_full_copy_does_not_end_before_it_has_the_conflicts`, in tests/simulation/test_lost_keys.py.

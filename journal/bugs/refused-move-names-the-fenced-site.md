@@ -10,4 +10,4 @@
 
 **Cost.** `writer` can be null, and hooks outside the pause wait up to a second for the keepers.
 
-**Test.** `refuse_a_move_at_a_site_that_is_cut_off`.
+**Test.** `refuse_a_move_at_a_site_that_is_cut_off`, in tests/simulation/test_pause_hooks.py.

@@ -12,4 +12,4 @@ A second independent check found that it still waited for a silent third place. 
 
 **Cost.** A parcel that reached just one place is no longer used, so that put travels as any bare one does.
 
-**Test.** tests/simulation/test_parcels_in_recovery.py.
+**Test.** `test_every_put_that_the_keepers_refuse_is_marked_bare`, in tests/simulation/test_parcels_in_recovery.py.

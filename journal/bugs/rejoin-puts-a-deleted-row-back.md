@@ -10,6 +10,6 @@
 
 **Cost.** A replay locks its tables against writers until it commits. A later row can refer to a withheld one until that conflict is settled.
 
-**Test.** tests/simulation/test_lost_keys.py and tests/adoption/test_losses.py.
+**Test.** `test_a_missed_delete_of_a_row_stands_at_the_rejoin_and_spares_a_later_write`, in tests/simulation/test_lost_keys.py. Also `test_each_missed_transaction_is_replayed_whole_or_kept_whole_and_no_deleted_row_returns`, in tests/adoption/test_losses.py.
 
 An independent check of that fix found [two gaps](missed-delete-taken-for-an-edit.md).

@@ -10,4 +10,4 @@
 
 **Cost.** A repair's small puts cross the link once more, within the same budget as clients' puts.
 
-**Test.** tests/simulation/test_parcels_in_recovery.py.
+**Test.** `test_the_harnesss_own_puts_are_carried`, in tests/simulation/test_parcels_in_recovery.py.

@@ -10,4 +10,4 @@
 
 **Cost.** One more query, in that case alone.
 
-**Test.** tests/adoption/test_django_answers.py.
+**Test.** `test_a_lost_file_is_never_taken_for_absent_and_keeps_its_name_when_given_up`, in tests/adoption/test_django_answers.py.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a file's bytes now go to the keepers twice: once staged, and once under its name.
 
-**Test.** tests/simulation/test_parcels_in_recovery.py.
+**Test.** `test_a_small_file_that_the_guard_writes_for_an_application_is_carried`, in tests/simulation/test_parcels_in_recovery.py.

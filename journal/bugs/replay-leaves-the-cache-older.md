@@ -10,4 +10,4 @@
 
 **Cost.** A repair voids all that is cached of the kinds that it writes.
 
-**Test.** The two tests that call `token`, in tests/adoption/test_losses.py.
+**Test.** `test_each_missed_transaction_is_replayed_whole_or_kept_whole_and_no_deleted_row_returns` and `test_a_delete_that_is_open_during_the_rejoin_keeps_a_missed_row_out`, in tests/adoption/test_losses.py.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** tests/simulation/test_withheld_keys.py.
+**Test.** `test_the_resend_of_a_lost_put_that_another_replaced_gets_its_version`, in tests/simulation/test_withheld_keys.py.

@@ -10,4 +10,4 @@
 
 **Cost.** A resend whose revision has been collected, over two hours before, is still not seen.
 
-**Test.** tests/simulation/test_withheld_keys.py.
+**Test.** `test_a_lost_put_whose_resend_succeeded_is_not_given_up`, in tests/simulation/test_withheld_keys.py.

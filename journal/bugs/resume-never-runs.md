@@ -10,4 +10,4 @@
 
 **Cost.** `resume` may run more than once.
 
-**Test.** `lose_a_rehearsal_s_controller` and `lose_the_new_site_before_it_releases`.
+**Test.** `lose_a_rehearsal_s_controller` and `lose_the_new_site_before_it_releases`, in tests/simulation/test_pause_hooks.py.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** tests/simulation/test_parcels_in_recovery.py.
+**Test.** `test_a_body_that_only_the_keepers_have_comes_back_unasked`, in tests/simulation/test_parcels_in_recovery.py.

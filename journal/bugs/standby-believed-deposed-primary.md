@@ -12,4 +12,4 @@ Dozens of other calls read the other site's database directly, and several act o
 
 **Cost.** The standby's rows wait until it has found the new primary.
 
-**Test.** See the test of a deposed primary, in tests/simulation/test_acknowledgements.py, and tests/stores/test_deposed.py.
+**Test.** `test_no_row_is_called_lost_on_a_deposed_primary_s_word`, in tests/simulation/test_acknowledgements.py. Also `test_the_other_site_s_deposed_primary_answers_no_call_once_its_successor_is_announced`, in tests/stores/test_deposed.py.

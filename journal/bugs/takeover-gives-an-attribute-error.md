@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** See the last test in tests/stores/test_deposed.py.
+**Test.** `test_a_call_whose_connection_is_ended_between_its_steps_fails_like_any_other`, in tests/stores/test_deposed.py.

@@ -10,4 +10,4 @@
 
 **Cost.** Each look at the totals reads the report's findings in the database.
 
-**Test.** tests/api/test_http.py and tests/stores/test_casebooks.py.
+**Test.** `test_the_totals_count_a_write_behind_its_keys_line`, in tests/api/test_http.py. See also tests/stores/test_casebooks.py.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a refusal takes up to 4 s.
 
-**Test.** See the test of a refused delete, in tests/simulation/test_acknowledgements.py.
+**Test.** `test_a_delete_is_called_refused_only_once_the_journal_safely_says_so`, in tests/simulation/test_acknowledgements.py.

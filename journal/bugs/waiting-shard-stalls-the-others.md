@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** tests/simulation/test_lost_keys.py.
+**Test.** `test_a_put_to_a_shard_that_a_failover_left_behind_is_refused_without_a_long_wait`, in tests/simulation/test_lost_keys.py.
