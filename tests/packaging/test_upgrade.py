@@ -10,6 +10,7 @@ import shutil
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -17,6 +18,7 @@ from urllib.parse import urlsplit
 import asyncpg
 import pytest
 
+from siteswitch.stores.postgres.schemas import if_outdated
 from siteswitch_lab import configs
 from siteswitch_lab.drills.base import NO_FAILOVER, switch_under_load
 from siteswitch_lab.judge import runs
@@ -252,12 +254,16 @@ def test_it_is_upgraded_under_load_and_a_process_that_was_left_out_only_refuses(
         with trial.load():
             trial.settle()
             trial.fault("restart", *names(lab, *HARNESS))
-            eventually(lambda: new.run("status").get("writer") == "west")
+            eventually(lambda: trial.status().get("writer") == "west")
             eventually(lambda: all(ask(lab, site, "GET", "/readable")[0] == 503 for site in SITES))
             requests = [("GET", "/pages/Kept"), ("PUT", "/media/Late", b"late"), ("DELETE", "/pages/Kept")]
-            answers = {site: [ask(lab, site, *request)[0] for request in requests] for site in SITES}
+            with ThreadPoolExecutor(6) as pool:  # Each waits for a lease, and the site is down meanwhile.
+                asked = {site: [pool.submit(ask, lab, site, *request) for request in requests] for site in SITES}
+            answers = {site: [answer.result()[0] for answer in asked[site]] for site in SITES}
             refusals = {"east": [503, 307, 307], "west": [503, 503, 503]}
             trial.expect(answers == refusals, "an old process refuses every request", answers)
+            # An earlier release's process may never exit. The kill is not on record, so it excuses no refusal.
+            lab.kill(*names(lab, "web"))
             trial.fault("restart", *names(lab, "web"))
             wait_until_readable(lab, *SITES)
         switch_under_load(trial)
@@ -323,6 +329,8 @@ def test_a_writer_that_does_not_come_back_from_the_upgrade_loses_nothing_unliste
 
     lab.restart(*(name for name in names(lab, *HARNESS, "web") if not name.startswith("west")))
     eventually(lambda: new.run("status").get("writer") == "west")
+    # An order is refused while the casebook has nowhere to record it.
+    eventually(lambda: not sql(lab, "east", if_outdated("siteswitch_casebook")))
     # The journal of 0.3.0 has no row's values, so its transactions can only be listed.
     assert new.run("failover", "--to", "east", "--confirm-down", "west")["writer"] == "east"
     [lines] = [lines for lines in new.reports().values() if "Lost-0" in lines]
