@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from siteswitch.protocol.keys import Revision, Write
 from siteswitch.protocol.versions import pack
 from siteswitch.replication.losses import loss_of
-from siteswitch.stores.base import Floors
+from siteswitch.stores.base import Floors, StoreError
 from siteswitch.stores.postgres import PostgresCasebook, PostgresRows, schemas
 from siteswitch.stores.postgres.database import Database
 
@@ -210,3 +210,45 @@ async def test_an_upgrade_gets_the_lock_of_a_table_that_is_never_idle(empty):
             upgraded.set()
             await asyncio.gather(busy, casebook.close())
         assert await pool.fetchval("SELECT digest FROM siteswitch_casebook.format") != "earlier"
+
+
+async def test_an_upgrade_that_keeps_failing_is_a_problem(empty, old_process):
+    old_process.communicate(b"stop\n")
+    rows, casebook = PostgresRows(empty), PostgresCasebook(empty)
+    database = Database(empty.primary, empty.password, "public")
+
+    async def outdated():
+        return [found.problem.split()[2] for found in await rows.problems() if "earlier release" in found.problem]
+
+    await database.fetch("ALTER TABLE siteswitch.losses ADD basis text")  # A migration needs that name.
+    with pytest.raises(StoreError, match="already exists"):
+        await rows.install(2)
+    assert await outdated() == ["siteswitch", "siteswitch_casebook"]
+    await database.fetch("ALTER TABLE siteswitch.losses DROP basis")
+    await rows.install(2)
+    assert await outdated() == ["siteswitch_casebook"]
+    await casebook.install()
+    assert await outdated() == []
+    await asyncio.gather(rows.close(), casebook.close(), database.close())
+
+
+@pytest.mark.parametrize(("application", "survives"), [("siteswitch", False), ("shop", True)])
+async def test_an_upgrade_gives_way_in_a_deadlock_only_to_the_application(empty, monkeypatch, application, survives):
+    schema = f"deadlocked_with_{application}"
+    database = Database(empty.primary, empty.password, schema)
+    # With no timeout, only the other session's end can let the migration through.
+    waits = "" if survives else "SET LOCAL lock_timeout = 0; SET LOCAL deadlock_timeout = '1h';"
+    monkeypatch.setattr(schemas, "_migrations", lambda _: [f"{waits} LOCK one; LOCK two;"])
+    definitions = "CREATE TABLE one ();\nCREATE TABLE two ();\n"
+    await database.install(definitions, 1)
+    await database.fetch("UPDATE format SET migrations = 0")
+    settings = {"application_name": application, "search_path": schema, "deadlock_timeout": "1h"}
+    other = await asyncpg.connect(empty.primary, password=empty.password.reveal(), server_settings=settings)
+    await other.execute("BEGIN; TABLE two")
+    upgrade = asyncio.create_task(database.install(definitions, 1))
+    while not await other.fetchval("SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'one'::regclass)"):
+        assert not upgrade.done(), upgrade.result()
+    [ending] = await asyncio.gather(other.execute("TABLE one; COMMIT"), return_exceptions=True)
+    await upgrade
+    assert (ending == "COMMIT", await database.outdated(schema)) == (survives, [])
+    await asyncio.gather(other.close(), database.close())

@@ -43,6 +43,9 @@ async def _settings(primary: Database) -> list[Problem]:
         elif not await primary.value("SELECT attached AND streaming FROM subscription"):
             fix = "Check that this site's auditors run and that this server reaches the other site's. See its log."
             found.append(Problem(primary.name, "Rows are not replicating from the other site.", fix))
+        for schema in await primary.outdated("siteswitch", "siteswitch_casebook", "siteswitch_tables"):
+            fix = "Run this release's auditors at this site, which upgrade it. If it stays so, their log says why."
+            found.append(Problem(primary.name, f"The schema {schema} is as an earlier release left it.", fix))
         found += [Problem(primary.name, *row) for row in await primary.fetch(script("connections"))]
         found += [Problem(primary.name, *row) for row in await primary.fetch(script("horizon"), _LEFT_OPEN_S)]
     except StoreError as error:

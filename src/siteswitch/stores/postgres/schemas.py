@@ -45,6 +45,19 @@ def _migrations(schema: str) -> list[str]:
     return [file.read_text(encoding="utf-8") for file in itertools.takewhile(lambda file: file.is_file(), files)]
 
 
+def _release() -> list[int]:
+    return [int(part) for part in re.findall(r"\d+", metadata.version("siteswitch"))[:3]]
+
+
+@functools.cache
+def if_outdated(schema: str) -> str:
+    """A query for the schema's name, which gives no row unless an earlier release upgraded it last."""
+    return f"""
+        SELECT '{schema}' FROM {schema}.format, jsonb_to_record(to_jsonb(format)) s (migrations int, release int[])
+        WHERE (coalesce(s.migrations, 0), coalesce(s.release, '{{}}'))
+            < ({len(_migrations(schema))}, ARRAY{_release()})"""
+
+
 @functools.cache
 def installer(schema: str, definitions: str, format_: int) -> str:
     """One statement, and so one transaction, which changes nothing if the schema is current or of another format."""
@@ -53,8 +66,7 @@ def installer(schema: str, definitions: str, format_: int) -> str:
     code = "".join(each.replace("CREATE", "CREATE OR REPLACE", 1) for each in filter(_REPLACEABLE.match, statements))
     definitions, code = f"{definitions}\n;{rights}", f"{code}\n;{rights}"
     digest = hashlib.sha256(code.encode()).hexdigest()
-    migrations = _migrations(schema)
-    release = [int(part) for part in re.findall(r"\d+", metadata.version("siteswitch"))[:3]]
+    migrations, release = _migrations(schema), _release()
     steps = "\n".join(
         f"IF stored.migrations < {number} THEN EXECUTE $migration$ {sql} $migration$; END IF;"
         for number, sql in enumerate(migrations, 1)
