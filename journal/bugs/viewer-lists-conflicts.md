@@ -8,6 +8,8 @@
 
 **Fix.** A viewer's listing leaves those lines out, and asking for them gets 403. The totals still count them, and the summary says why they are not listed.
 
-**Cost.** A viewer's export is not the whole report.
+At first the export left them out too, and the file then passed for the whole report. It is now refused while the report has a conflict, unless it asks for another state.
 
-**Test.** `test_a_report_lists_conflicts_only_to_an_operator`, in tests/api/test_http.py.
+**Cost.** A viewer exports such a report one state at a time.
+
+**Test.** `test_a_report_lists_conflicts_only_to_an_operator` and `test_a_viewers_export_is_whole_or_refused`, in tests/api/test_http.py.

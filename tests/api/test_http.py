@@ -34,6 +34,15 @@ def test_a_report_lists_conflicts_only_to_an_operator(pair, path):
     assert pair.call(f"{path}?operation=f1&state=conflict", token="look")[0] == 403
 
 
+def test_a_viewers_export_is_whole_or_refused(pair):
+    path = "/api/report/export?operation=f1"
+    pair.east.lose(["Contested", "Lost"])
+    assert pair.call(path, token="look")[2].count(b"\n") == 2
+    pair.east.lines[0] = msgspec.structs.replace(pair.east.lines[0], state="conflict")
+    assert pair.call(path, token="look")[0] == 403
+    assert json.loads(pair.call(f"{path}&state=open", token="look")[2])["key"] == "Lost"
+
+
 def test_a_plain_post_returns_the_ended_operation_as_the_command_does(pair):
     status, _, answer = pair.call("/api/switch", {"to": "west"})
     assert (status, answer["outcome"], answer["who"]) == (200, "done", "oncall")
