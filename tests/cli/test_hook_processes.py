@@ -7,10 +7,15 @@ import sys
 import psutil
 import pytest
 
-CONTROLLER = """
-import asyncio, sys
+from siteswitch.config import Secret
+from siteswitch.config.settings import Hook, Token
 from siteswitch.controller import hooks
-asyncio.run(hooks._execute(["sleep", "60"], b"", float(sys.argv[1])))
+from siteswitch.protocol.operations import HookResult
+
+CONTROLLER = """
+import asyncio, os, sys
+from siteswitch.controller import hooks
+asyncio.run(hooks._execute(["sleep", "60"], b"", float(sys.argv[1]), os.environ))
 """
 
 
@@ -34,3 +39,12 @@ def is_running(process):
         return process.status() != psutil.STATUS_ZOMBIE
     except psutil.NoSuchProcess:
         return False
+
+
+async def test_a_hook_inherits_only_the_secrets_that_are_meant_for_every_program(monkeypatch):
+    for name, value in {"ONCALL": "token", "ZONE": "zone", "AWS_SECRET_ACCESS_KEY": "key"}.items():
+        monkeypatch.setenv(name, value)
+    settings = {"oncall": Token(role="operator", secret=Secret("env:ONCALL"))}, Secret("env:AWS_SECRET_ACCESS_KEY")
+    hook = Hook(when=["after"], command=["sh", "-c", "echo $ONCALL $ZONE $AWS_SECRET_ACCESS_KEY"])
+    await hooks._call(settings, hook, b"", result := HookResult("dns", "after"), 60)
+    assert result.detail == "exit 0: zone key"

@@ -20,7 +20,7 @@ def install(world, **named):
     """Each hook's command is its name, how long it takes and how it ends. Returns the log of their beginnings."""
     log = []
 
-    async def execute(command, event, _timeout_s):
+    async def execute(command, event, *_):
         log.append((command[0], json.loads(event)["writer"]))
         await asyncio.sleep(command[1])
         return command[2], ""

@@ -21,7 +21,7 @@ def add_hook(world, seconds):
     """Returns the list of its calls. The simulator starts no programs."""
     calls = []
 
-    async def execute(command, event, _timeout_s=0):
+    async def execute(command, event, *_):
         calls.append(event)
         await asyncio.sleep(seconds)
         return True, ""

@@ -5,7 +5,11 @@ import os
 import ssl
 from pathlib import Path
 
+import msgspec
+
 from siteswitch.config.mistakes import ConfigError
+
+_FOR_EVERY_PROGRAM = {"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "PGPASSWORD"}
 
 
 class Secret:
@@ -14,11 +18,16 @@ class Secret:
     def __init__(self, source: str, folder: Path = Path()) -> None:
         self._source = source
         self._folder = folder
+        # A slip such as `ENV: NAME` must not become a secret that anyone can guess.
+        scheme, _, self._name = (part.strip() for part in source.partition(":"))
+        self._scheme = scheme.lower()
+
+    @property
+    def variable(self) -> str | None:
+        return self._name if self._scheme == "env" else None
 
     def reveal(self) -> str:
-        # A slip such as `ENV: NAME` must not become a secret that anyone can guess.
-        scheme, _, name = (part.strip() for part in self._source.partition(":"))
-        scheme = scheme.lower()
+        scheme, name = self._scheme, self._name
         if scheme == "env" and name not in os.environ:
             raise ConfigError(f"The secret {self._source} cannot be read: the variable is not set.")
         try:
@@ -31,6 +40,15 @@ class Secret:
         except UnicodeDecodeError:  # The error would quote the secret.
             raise ConfigError(f"The secret {self._source} cannot be read: save it as UTF-8.") from None
         return self._source
+
+
+def environment_without(*settings: object) -> dict[str, str]:
+    """This process's environment, less the variables that hold any secret of these settings. Those that AWS's and
+    PostgreSQL's own tools read are meant for every program."""
+    found: list[object] = []
+    msgspec.to_builtins(settings, enc_hook=found.append)
+    withheld = {each.variable for each in found if isinstance(each, Secret)}
+    return {name: os.environ[name] for name in os.environ if name not in withheld - _FOR_EVERY_PROGRAM}
 
 
 def authority(ca_file: Path) -> str:

@@ -16,6 +16,7 @@ import aiohttp
 import msgspec
 
 from siteswitch.config import Config, ConfigError, Hook
+from siteswitch.config.secrets import environment_without
 from siteswitch.operations.run import Ended, Run
 from siteswitch.protocol import operations
 from siteswitch.protocol.operations import HookResult, Moment
@@ -79,7 +80,7 @@ async def fire(run: Run, moments: tuple[Moment, ...], ending: Ended | None = Non
                 if hook.order == turn and when in hook.when and (name, when) not in ended:
                     operation.hooks.append(result := HookResult(name, when))
                     timeout_s = min(hook.timeout_s, max(deadline - clock.now(), 0))
-                    group.create_task(_call(hook, _event(run, when, ending), result, timeout_s))
+                    group.create_task(_call(run.site.config, hook, _event(run, when, ending), result, timeout_s))
                     run.touch()
     return not _failures(run, moments)
 
@@ -103,11 +104,14 @@ def _event(run: Run, when: Moment, ending: Ended | None) -> bytes:
     return msgspec.json.encode({"format": 1, **event, **outcome, "writer": writer, "epoch": epoch})
 
 
-async def _call(hook: Hook, event: bytes, result: HookResult, timeout_s: float) -> None:
+async def _call(config: Config, hook: Hook, event: bytes, result: HookResult, timeout_s: float) -> None:
     started = clock.now()
     try:
         async with asyncio.timeout(timeout_s):
-            ending = await (_post(hook.url.reveal(), event) if hook.url else _execute(hook.command, event, timeout_s))
+            if hook.url:
+                ending = await _post(hook.url.reveal(), event)
+            else:
+                ending = await _execute(hook.command, event, timeout_s, environment_without(config))
     except TimeoutError:
         ending = False, f"it did not end within {round(timeout_s, 2):g} s"
     except aiohttp.ClientError as error:
@@ -124,14 +128,14 @@ async def _post(url: str, event: bytes) -> tuple[bool, str]:
         return 200 <= response.status < 300, f"HTTP {response.status}"
 
 
-async def _execute(command: list[str], event: bytes, timeout_s: float) -> tuple[bool, str]:
+async def _execute(command: list[str], event: bytes, timeout_s: float, env: dict[str, str]) -> tuple[bool, str]:
     """The hook has ended when its process has. A daemon that it leaves may keep its input and output open."""
     output = _Output()
     with tempfile.TemporaryFile() as stdin, output.sink:
         stdin.write(event + b"\n")
         stdin.seek(0)
         process = await asyncio.create_subprocess_exec(
-            *command, stdin=stdin, stdout=output.sink, stderr=output.sink, start_new_session=True
+            *command, stdin=stdin, stdout=output.sink, stderr=output.sink, env=env, start_new_session=True
         )
     try:
         async with _watched(process.pid, timeout_s):

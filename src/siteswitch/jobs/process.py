@@ -15,6 +15,7 @@ from pathlib import Path
 import uvloop
 
 from siteswitch.config import Config, ConfigError
+from siteswitch.config.secrets import environment_without
 from siteswitch.jobs import warden
 from siteswitch.jobs.runner import Runner
 from siteswitch.network.rotation import reload_on_hangup
@@ -24,11 +25,11 @@ from siteswitch.site.wiring import open_site
 class Command:
     """A job that is a program, under its warden."""
 
-    def __init__(self, command: list[str]) -> None:
+    def __init__(self, command: list[str], env: dict[str, str]) -> None:
         source, self._orders = os.pipe()
         os.set_blocking(self._orders, False)
         arguments = [sys.executable, "-P", "-m", warden.__name__, *command]
-        self._warden = subprocess.Popen(arguments, stdin=source, start_new_session=True)
+        self._warden = subprocess.Popen(arguments, stdin=source, env=env, start_new_session=True)
         os.close(source)
 
     def allow_until(self, deadline: float) -> None:
@@ -63,7 +64,8 @@ async def _run(config: Config, site_name: str, command: list[str], grace_s: floa
     reload_on_hangup(config)
     async with open_site(config, site_name) as site:
         name = f"{Path(command[0]).name} on {socket.gethostname()}:{os.getpid()}"
-        runner = Runner(site, name, partial(Command, command), grace_s)
+        env = environment_without(config.tokens, config.token, config.hooks)  # A job's guard needs the others.
+        runner = Runner(site, name, partial(Command, command, env), grace_s)
         runner.start()
         await stopped.wait()
         await runner.leave()
