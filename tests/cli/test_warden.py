@@ -48,3 +48,30 @@ def test_no_process_is_left_if_the_warden_is_killed_with_its_runner(warden, tmp_
         assert warden.communicate(timeout=20)[0] == b""  # Each of the job's processes holds this output open.
     finally:
         (tmp_path / "finish").touch()
+
+
+RUNNER = """
+import asyncio, os
+from siteswitch.jobs.process import Command
+from siteswitch.runtime import clock
+
+async def main():
+    job = Command(["sh", "-c", "kill -STOP $PPID; echo frozen; exec sleep 90"], dict(os.environ))
+    job.allow_until(clock.now() + 600)
+    await asyncio.to_thread(input)
+    job.allow_until(clock.now())
+    print(await job.wait())
+
+asyncio.run(main())
+"""
+
+
+def test_a_job_ends_on_time_though_its_warden_is_frozen():
+    with psutil.Popen([sys.executable, "-c", RUNNER], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as runner:
+        assert runner.stdout.readline() == b"frozen\n"
+        [frozen] = runner.children()
+        try:
+            assert runner.communicate(b"\n", timeout=45)[0] == b"137\n"  # The job holds this output open.
+        finally:
+            if frozen.is_running():
+                frozen.kill()

@@ -19,7 +19,11 @@ from siteswitch.config.secrets import environment_without
 from siteswitch.jobs import warden
 from siteswitch.jobs.runner import Runner
 from siteswitch.network.rotation import reload_on_hangup
+from siteswitch.runtime import clock
 from siteswitch.site.wiring import open_site
+
+_OVERDUE_S = 0.25
+"""Well within the rest that another site's runner takes before it starts the job."""
 
 
 class Command:
@@ -31,9 +35,14 @@ class Command:
         arguments = [sys.executable, "-P", "-m", warden.__name__, *command]
         self._warden = subprocess.Popen(arguments, stdin=source, env=env, start_new_session=True)
         os.close(source)
+        self._overdue: asyncio.TimerHandle | None = None
 
     def allow_until(self, deadline: float) -> None:
+        """A warden that has not ended the job by then may be frozen. Its own end kills the job."""
         self._tell(b"%f" % deadline)
+        if self._overdue:
+            self._overdue.cancel()
+        self._overdue = asyncio.get_running_loop().call_later(deadline + _OVERDUE_S - clock.now(), self._warden.kill)
 
     def terminate(self) -> None:
         self._tell(warden.TERMINATE)
@@ -42,7 +51,7 @@ class Command:
         code = await asyncio.to_thread(self._warden.wait)
         await asyncio.to_thread(warden.kill_descendants)  # The warden may itself have been killed.
         os.close(self._orders)
-        return code
+        return code if code >= 0 else 128 - code
 
     def _tell(self, line: bytes) -> None:
         with contextlib.suppress(BrokenPipeError, BlockingIOError):
