@@ -6,7 +6,7 @@
 
 **Cause.** Each read of the findings needed every shard. A line records only the stores at fault.
 
-**Fix.** The controller first asks which shards answer. The totals leave the others out, name them, and are marked incomplete. Lists do so only if asked, as by the console, and an export never does. A page of lines, and `explain`, look up what a dangling key waits for.
+**Fix.** The controller first asks which shards answer. The totals leave the others out, name them, and are marked incomplete. Lists do so only if asked, as by the console, and an export never does. A page of lines, and `explain`, look up what a dangling key waits for. A later check found two more: the report of damage still asked the silent shard for its bookmarks, and plain `report` asked for an export and ended `unknown`. Both now give the other shards' totals and exit 5.
 
 **Cost.** One more query to each shard for a report. A frozen shard delays the answer by its timeout.
 

@@ -226,6 +226,8 @@ def test_one_silent_shard_does_not_take_the_whole_report_away(pair):
     for path in ("/api/conflicts?limit=9", "/api/report/findings?operation=f1"):
         assert pair.call(path)[0] == 503
         assert pair.call(f"{path}&partial=true")[2]["silent_shards"] == [1]
+    code, _, said = pair.run("report")
+    assert (code, "until every shard answers" in said) == (5, True)
 
 
 @pytest.mark.parametrize("words", [(), ("--json",), ("--format", "csv")])

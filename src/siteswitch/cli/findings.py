@@ -46,6 +46,9 @@ def _list(session: Session, totals: Json, format_: str, filters: dict[str, str |
     (say if format_ == "table" else note)(wording.totals(totals))
     if totals["operation"] is None:
         return
+    if totals["silent_shards"]:
+        note("No lines are listed until every shard answers. The console shows those of the other shards.")
+        return
     wire_format = "csv" if format_ == "csv" else "jsonl"
     chunks = session.controllers.download(
         "/api/report/export", operation=totals["operation"], format=wire_format, **filters
