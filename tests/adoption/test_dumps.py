@@ -160,6 +160,25 @@ async def test_a_migration_beside_a_restore_of_another_table_stops_no_commit(app
     app.must("adopt")
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/restore-undoes-a-constraint.md")
+async def test_a_migration_that_drops_a_unique_index_beside_a_restore_stops_no_commit(app):
+    await app.everywhere("CREATE UNIQUE INDEX negated ON tree ((-id))")
+    app.must("adopt")
+    refusal = ""
+    async with app.guard() as opened, app.connect() as connection, app.connect() as restoring:
+        await restoring.execute("SET application_name = pg_restore")
+        await app.everywhere("DROP INDEX negated")
+        try:
+            async with opened.transaction(connection):
+                await connection.execute("UPDATE tree SET parent = parent")
+        except guard.Unavailable as error:
+            refusal = str(error)
+    app.must("adopt")
+    if refusal:
+        assert "restore" in refusal
+        pytest.fail(refusal)
+
+
 @pytest.mark.parametrize("rule", ["ADD CONSTRAINT positive CHECK (id > 0)", "ALTER parent SET NOT NULL"])
 async def test_a_dump_from_before_a_constraint_takes_no_row_that_breaks_it(app, rule):
     async def is_refused_for_the_change():
