@@ -313,7 +313,7 @@ def insert_everywhere(number):
 
 
 async def owners_rows(app, tables):
-    """Once both sites have the same."""
+    """Once both sites have the same, with no check set aside."""
 
     async def at(site):
         async with session(app, "shop", site) as connection:
@@ -326,6 +326,7 @@ async def owners_rows(app, tables):
 
     rows = await at(app.writer)
     await app.until(same)
+    assert await app.rows(app.standby, "SELECT conname FROM pg_constraint WHERE NOT convalidated") == []
     return rows
 
 
@@ -423,19 +424,57 @@ async def test_a_user_who_takes_one_of_the_harnesss_locks_is_ended(app, lock):
         assert guest.is_closed()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Nothing compares the sites' generated values.")
-async def test_a_generated_value_survives_the_replacement_of_its_function(app):
-    slug = "SET ROLE shop; CREATE OR REPLACE FUNCTION slug(text) RETURNS text IMMUTABLE RETURN {};"
-    table = "CREATE TABLE app_slugs (title text PRIMARY KEY, slug text GENERATED ALWAYS AS (slug(title)) STORED)"
-    await app.everywhere(slug.format("$1") + table)
+SLUG = "SET ROLE shop; CREATE OR REPLACE FUNCTION slug(text) RETURNS text IMMUTABLE RETURN {};"
+ALL_PLACED = "SELECT WHERE NOT EXISTS (TABLE siteswitch_tables.unplaced)"
+
+
+async def test_a_generated_value_that_the_standby_computes_otherwise_is_named(app):
+    columns = "id int PRIMARY KEY, title text, n int, slug text GENERATED ALWAYS AS (slug(title)) STORED"
+    await app.everywhere(SLUG.format("$1") + f"CREATE TABLE app_slugs ({columns})")
     app.must("adopt")
-    await app.sql(app.standby, slug.format("upper($1)"))
-    await write(app, "INSERT INTO app_slugs VALUES ('a')")
+    await app.sql(app.standby, SLUG.format("upper($1)"))
+    await write(app, "INSERT INTO app_slugs VALUES (1, 'a')")
     await app.agree("(SELECT title FROM app_slugs)")
-    await app.sql(app.writer, slug.format("upper($1)"))
-    passed = app.adopt()["outcome"] == "done"
-    if passed and await app.rows("east", "TABLE app_slugs") != await app.rows("west", "TABLE app_slugs"):
-        pytest.fail("`adopt` passed, and the sites differ.")
+    await app.sql(app.writer, SLUG.format("upper($1)"))
+    assert "generated column slug" in app.must_refuse("switch", "--to", app.standby)
+    for command in ("adopt", "audit"):
+        assert "generated column slug" in str(app.must(command, outcome="needs_attention"))
+    await write(app, "UPDATE app_slugs SET title = title")
+    await app.until(lambda: app.rows(app.standby, ALL_PLACED))
+    assert await owners_rows(app, ["app_slugs"]) == ["(1,a,,A)"]
+
+
+async def test_a_generated_value_survives_the_replacement_of_its_function(app):
+    await app.everywhere(SLUG.format("$1 || $1"))
+    await write(app, "UPDATE app_slugs SET n = 1; INSERT INTO app_slugs VALUES (2, 'b')")
+    assert await owners_rows(app, ["app_slugs"]) == ["(1,a,1,A)", "(2,b,,bb)"]
+    await write(app, "UPDATE app_slugs SET title = title; DELETE FROM app_slugs WHERE id = 2")
+    assert await owners_rows(app, ["app_slugs"]) == ["(1,a,1,aa)"]
+
+
+async def test_a_check_that_no_longer_holds_keeps_out_no_committed_row(app):
+    await app.everywhere(
+        """SET ROLE shop;
+           CREATE TABLE app_rooms (id int PRIMARY KEY, free boolean);
+           CREATE FUNCTION is_free(int) RETURNS boolean RETURN (SELECT free FROM app_rooms WHERE id = $1);
+           CREATE DOMAIN upcoming AS timestamptz CHECK (VALUE >= now());
+           CREATE TABLE app_stays (room int PRIMARY KEY CONSTRAINT free CHECK (is_free(room)),
+                                   arrival upcoming DEFAULT now(), due timestamptz DEFAULT now() CHECK (due >= now()));
+           COMMENT ON CONSTRAINT free ON app_stays IS 'kept'"""
+    )
+    app.must("adopt")
+    await write(app, "INSERT INTO app_rooms VALUES (1, true), (2, false)")
+    async with session(app, "shop", app.standby) as reader, reader.transaction():
+        await reader.execute("TABLE app_stays")
+        await write(app, "INSERT INTO app_stays VALUES (1); UPDATE app_rooms SET free = false")
+        await app.until(lambda: app.rows(app.standby, "SELECT FROM siteswitch_tables.unplaced"))
+    assert len(await app.agree("app_rooms", "app_stays")) == 3
+    app.switch()
+    comment = "SELECT obj_description(oid) FROM pg_constraint WHERE conname = 'free'"
+    assert await app.rows(app.writer, comment) == [("kept",)]
+    for sql in ("INSERT INTO app_stays VALUES (2)", "SELECT '2000-01-01'::upcoming"):
+        with pytest.raises(asyncpg.CheckViolationError):
+            await write(app, sql)
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/definitions-that-race-a-plan.md")
@@ -461,20 +500,6 @@ async def test_code_that_is_added_while_the_harness_plans_runs_only_as_the_owner
         await harness.close()
     if f"it ran as {HARNESS}" in told:
         pytest.fail("The owner's function ran as the harness.")
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="The standby tries the check again, later.")
-async def test_a_check_that_no_longer_holds_keeps_out_no_committed_row(app):
-    await app.everywhere("SET ROLE shop; CREATE TABLE app_due (id int PRIMARY KEY, at timestamptz CHECK (at >= now()))")
-    app.must("adopt")
-    await write(app, "INSERT INTO app_due VALUES (1, now())")
-    ended = "SELECT problem FROM siteswitch_tables.unplaced UNION SELECT 'placed' FROM app_due"
-    [(outcome,)] = await app.until(lambda: app.rows(app.standby, ended))
-    await app.everywhere("ALTER TABLE app_due DROP CONSTRAINT app_due_at_check")
-    await app.agree("app_due")
-    if "violates check constraint" in outcome:
-        pytest.fail("The standby cannot place the row.")
-    assert outcome == "placed"
 
 
 async def test_a_table_whose_owner_may_not_run_its_checks_is_not_adopted(app):

@@ -126,6 +126,7 @@ async def test_an_audit_finds_a_row_that_was_changed_behind_the_triggers(app):
 async def test_a_check_may_call_unqualified_functions(app):
     await app.write("SET LOCAL search_path = public, util; INSERT INTO app_checked VALUES (1, 5)")
     assert await app.agree("app_checked") == ["(1,5)"]
+    assert await app.rows(app.standby, "SELECT conname FROM pg_constraint WHERE NOT convalidated") == []
 
 
 @pytest.mark.parametrize(

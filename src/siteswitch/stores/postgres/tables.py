@@ -34,6 +34,8 @@ _SCRIPTS = (
     "access",
     "confining",
     "reproducing",
+    "generated",
+    "checks",
     "sequences",
     "watching",
     "capture",

@@ -59,7 +59,7 @@ BEGIN
 END $$;
 
 CREATE FUNCTION joined(parts text[], sources text[]) RETURNS text LANGUAGE sql IMMUTABLE
-RETURN parts[1] || sources[1] || parts[2] || coalesce(sources[2] || parts[3], '');
+RETURN parts[1] || coalesce(sources[1] || parts[2], '') || coalesce(sources[2] || parts[3], '');
 
 -- The statement runs in a function of the owner's, which cannot change its role. That lives in a schema which no other
 -- transaction sees, so nobody can alter it. Views let it past row security on the owner's own tables.
@@ -88,8 +88,8 @@ BEGIN
         'CREATE FUNCTION %1$s.run(text[], jsonb[]) RETURNS TABLE (name text, image jsonb) LANGUAGE plpgsql SECURITY DEFINER
          SET search_path = pg_catalog, pg_temp SET row_security = on AS %2$L;
          GRANT EXECUTE ON FUNCTION %1$s.run TO PUBLIC; ALTER FUNCTION %1$s.run OWNER TO %3$s; REVOKE CREATE ON SCHEMA %1$s FROM %3$s',
-        room, format('BEGIN PERFORM set_config(key, value, true) FROM jsonb_each_text(%L); RETURN QUERY EXECUTE %L USING $1, $2; END',
-                     settings, joined(parts, sources)), owner));
+        room, format('BEGIN PERFORM set_config(key, value, true) FROM jsonb_each_text(%L); %s EXECUTE %L USING $1, $2; END',
+                     settings, CASE WHEN relations <> '{}' THEN 'RETURN QUERY' END, joined(parts, sources)), owner));
     IF only_reads AND NOT pg_has_role(session_user, current_user, 'MEMBER') THEN
         RETURN QUERY EXECUTE format('SELECT * FROM %s.run($1, $2)', room) USING names, images;
         RAISE SQLSTATE 'SW009' USING MESSAGE = finished;
@@ -107,6 +107,12 @@ EXCEPTION WHEN SQLSTATE 'SW009' THEN
     IF SQLERRM <> finished THEN  -- The application's code can raise any state, and its rows would pass for deleted.
         RAISE;
     END IF;
+END $$;
+
+-- Even to parse a definition can run code, such as the check of a domain in a constant.
+CREATE FUNCTION alter_as(owner regrole, statements text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM FROM run_as(owner, '{}', ARRAY[statements], NULL, NULL, NULL, only_reads => false);
 END $$;
 
 -- Runs the statement that has these relations' names between its parts. `settings` are null for one that only reads values.

@@ -48,6 +48,7 @@ END $$;
 
 -- A column that a revision lacks keeps its value. In a new row it gets what the table's rows got when it was added, or
 -- else its default, which a migration may have dropped at once.
+-- The settings `siteswitch.computed` and `siteswitch.unchanged` are no session's. See generated.sql.
 CREATE FUNCTION put_rows(of regclass, names text[], images jsonb[], settings jsonb[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     matching text := (key_sql(of)).matching;
@@ -63,8 +64,9 @@ BEGIN
     END IF;
     FOR part IN
         SELECT shape, written_under, array_agg(name) AS names, array_agg(image) AS images
-        FROM unnest(names, images, settings) r (name, image, written_under),
-             LATERAL (SELECT CASE WHEN image IS NOT NULL THEN ARRAY(SELECT jsonb_object_keys(image)) END) k (shape)
+        FROM unnest(names, images, settings) r (name, image, carried),
+             LATERAL (SELECT CASE WHEN image IS NOT NULL THEN ARRAY(SELECT jsonb_object_keys(image)) END,
+                             carried - 'siteswitch.computed') k (shape, written_under)
         GROUP BY shape, written_under ORDER BY shape NULLS FIRST
     LOOP
         IF part.shape IS NULL THEN
@@ -75,10 +77,12 @@ BEGIN
                  WHEN NOT MATCHED THEN INSERT (%s) OVERRIDING SYSTEM VALUE VALUES (%s)',
                 matching,
                 coalesce('UPDATE SET ' || string_agg(format('%I = %s', name, value), ', ')
-                         FILTER (WHERE updatable AND given), 'DO NOTHING'),
+                         FILTER (WHERE updatable AND given AND (part.written_under->'siteswitch.unchanged' ? name) IS NOT TRUE),
+                         'DO NOTHING'),
                 string_agg(quote_ident(name), ', ') FILTER (WHERE given OR atthasmissing),
                 string_agg(value, ', ') FILTER (WHERE given OR atthasmissing)),
-                part.names, part.images, part.written_under, uses_defaults => NOT bool_and(given OR atthasmissing))
+                part.names, part.images, part.written_under - 'siteswitch.unchanged',
+                uses_defaults => NOT bool_and(given OR atthasmissing))
             FROM columns JOIN pg_attribute ON (attrelid, attnum) = (relation, number),
                  LATERAL (SELECT name = ANY (part.shape), array_to_string(attmissingval, '')) g (given, initial),
                  from_text_sql(CASE WHEN given THEN format('s.image->>%L', name) ELSE quote_literal(initial) END, atttypid) value
@@ -142,6 +146,7 @@ DECLARE
     half integer := cardinality(names) / 2;
     misfit unplaced := ROW(of_kind, names[1], NULL, 'absent', clock_timestamp());
     misfits unplaced[];
+    settings jsonb[];
 BEGIN
     IF known = '{}' THEN
         RETURN QUERY SELECT of_kind, name, 'the table is missing, or not adopted here', 'absent', misfit.tried
@@ -149,12 +154,15 @@ BEGIN
         RETURN;
     END IF;
     BEGIN
-        PERFORM put_rows(of, names, images, head_settings(of_kind, names));
+        settings := head_settings(of_kind, names);
+        PERFORM put_committed_rows(of, names, images, settings);
         PERFORM expect_read_back(of, names, images);
-        RETURN QUERY SELECT of_kind, name, concat('the table lacks the column ', min(unknown),
-                            CASE WHEN bool_or(NOT image ?& known) THEN ', or has it under another name' END), 'partial', misfit.tried
-                     FROM unnest(names, images) r (name, image), jsonb_object_keys(image - known) unknown
-                     GROUP BY name;
+        RETURN QUERY SELECT of_kind, name, coalesce(min(lack), min(other)), 'partial', misfit.tried FROM (
+            SELECT name, concat('the table lacks the column ', min(unknown),
+                                CASE WHEN bool_or(NOT image ?& known) THEN ', or has it under another name' END), NULL
+            FROM unnest(names, images) r (name, image), jsonb_object_keys(image - known) unknown GROUP BY name
+            UNION ALL SELECT name, NULL, problem FROM miscomputed(of, names, settings)
+        ) flaws (name, lack, other) GROUP BY name;
         RETURN;
     EXCEPTION
         WHEN lock_not_available OR transaction_rollback OR insufficient_resources OR operator_intervention THEN

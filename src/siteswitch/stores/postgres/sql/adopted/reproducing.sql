@@ -54,6 +54,7 @@ RETURN set_config('siteswitch.settings', jsonb_build_object(
 
 -- SQL for what would keep row `t` from being made again out of `s.image`. Null if nothing could.
 -- XML and the names of catalog objects are the types whose own text may not read back.
+-- A generated value passes as it is if the image has its digest.
 CREATE FUNCTION flaw_sql(of regclass) RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN (SELECT 'CASE ' || string_agg(format('WHEN %s THEN %L', test, flaw), ' ') || ' END' FROM (
@@ -64,10 +65,11 @@ BEGIN
             WHERE part = ANY ('{xml,regproc,regoper}'::regtype[]::oid[]) OR part >= 16384 AND EXISTS (
                 SELECT FROM pg_constraint WHERE contypid = part AND depends_on_settings(conbin) OFFSET 0))
         UNION ALL
-        SELECT format('convert_to(concat(t.%I), ''UTF8'') <> convert_to(concat((%s)::%s), ''UTF8'')',
-                      name, pg_get_expr(expression, of), type),
+        SELECT format('convert_to(concat(t.%I), ''UTF8'') <> convert_to(concat((%s)::%s), ''UTF8'')
+                       AND %s IS DISTINCT FROM s.image->''siteswitch.computed''->>%L',
+                      name, pg_get_expr(expression, of), type, digest, label),
                format('its generated column %s would get another value. Set the columns that it is made from to themselves', name)
-        FROM generated_columns WHERE relation = of AND stored AND depends_on_settings(expression)
+        FROM generated_columns JOIN computed_columns(of) USING (name) WHERE relation = of
         UNION ALL
         -- The application's own function may look at other rows, and so answer otherwise once this one is there.
         -- Such a check gets the likeliest settings untried, and so does one on the whole row.
@@ -79,23 +81,35 @@ BEGIN
 END $$;
 
 -- By name, the settings for those of these rows that need any. Refuses a row that none reproduce.
+-- As a last resort, a generated value may be the one that the row's head has, which the other site can keep.
 CREATE FUNCTION settings_for(of regclass, names text[]) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
     flaw text := flaw_sql(of);
     settings jsonb;
     result jsonb := '{}';
     flaws text[];
+    digests jsonb;
+    keeping boolean;
+    tried jsonb[];
 BEGIN
     IF flaw IS NULL THEN
         RETURN NULL;
     END IF;
-    FOR settings IN SELECT likely_settings() || own_settings(of) LOOP
-        SELECT result || coalesce(jsonb_object_agg(name, settings) FILTER (WHERE image IS NULL AND settings <> '{}'), '{}'),
+    SELECT jsonb_object_agg(name, jsonb_build_object('siteswitch.computed', c.digests)) INTO digests FROM computed(of, names) c;
+    FOR keeping, settings IN
+        SELECT pass, likely || own FROM unnest('{f,t}'::boolean[]) pass, likely_settings() WITH ORDINALITY s (likely, n), own_settings(of) own
+        WHERE NOT pass OR digests IS NOT NULL ORDER BY pass, n
+    LOOP
+        tried := CASE WHEN keeping THEN ARRAY(
+            SELECT image || jsonb_build_object('siteswitch.computed', carried->'siteswitch.computed')
+            FROM unnest(images(of, names), head_settings(kind_by_name(of), names)) r (image, carried)) ELSE images(of, names) END;
+        SELECT result || coalesce(jsonb_object_agg(name, settings || coalesce(digests->name, '{}'))
+                                  FILTER (WHERE image IS NULL AND (settings <> '{}' OR digests ? name)), '{}'),
                array_agg(name) FILTER (WHERE image IS NOT NULL), array_agg(image #>> '{}') FILTER (WHERE image IS NOT NULL)
         INTO result, names, flaws
         FROM run_on(ARRAY[of], ARRAY[format('SELECT s.name, to_jsonb((SELECT %s FROM ', flaw),
                                      format(' t WHERE %s)) FROM unnest($1, $2) s (name, image)', (key_sql(of)).matching)],
-                    names, images(of, names), settings, writing_runs_code(of), only_reads => true);
+                    names, tried, settings, writing_runs_code(of), only_reads => true);
         IF names IS NULL THEN
             RETURN result;
         END IF;

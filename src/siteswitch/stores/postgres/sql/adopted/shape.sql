@@ -1,5 +1,6 @@
 -- All that decides which values table `t` holds and accepts, as one expression. It reads the same at both sites, so it
 -- leaves out names that a migration makes up, and the casts and brackets that a dump and a restore move.
+-- A check binds new rows whether or not it is valid, and placing a row may have left it NOT VALID.
 ARRAY(
     SELECT regexp_replace(regexp_replace(part, '::(text|character varying)(\[\])?', '', 'g'),
                           'nextval\(''[^'']*''::regclass\)', 'nextval', 'g')
@@ -27,7 +28,7 @@ ARRAY(
                              WHERE listed IS NOT NULL) END,
                          (SELECT 'collate ' || collname FROM pg_collation
                           WHERE oid = attcollation AND oid <> y.typcollation),
-                         (SELECT string_agg(pg_get_constraintdef(oid, true), ' ' ORDER BY conname)
+                         (SELECT string_agg(regexp_replace(pg_get_constraintdef(oid, true), ' NOT VALID$', ''), ' ' ORDER BY conname)
                           FROM pg_constraint WHERE contypid = y.oid),
                          (SELECT CASE attgenerated WHEN '' THEN 'default ' ELSE 'generated as ' END
                                  || pg_get_expr(adbin, adrelid, true)
@@ -35,7 +36,7 @@ ARRAY(
         FROM pg_attribute, LATERAL (SELECT * FROM pg_type WHERE oid = atttypid OFFSET 0) y
         WHERE attrelid = t.oid AND attnum > 0 AND NOT attisdropped
         UNION ALL
-        SELECT pg_get_constraintdef(oid, true) FROM pg_constraint
+        SELECT regexp_replace(pg_get_constraintdef(oid, true), '^(CHECK .*) NOT VALID$', '\1') FROM pg_constraint
         WHERE conrelid = t.oid AND contype IN ('p', 'u', 'f', 'c', 'x')
         UNION ALL
         SELECT 'a unique index' || substring(pg_get_indexdef(indexrelid, 0, true) FROM ' USING .*') FROM pg_index

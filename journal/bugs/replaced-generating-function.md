@@ -1,0 +1,15 @@
+# Replacing a generated column's function left the sites different
+
+**Found by** an independent check of the adopted tables.
+
+**How it showed.** A row that was written between the two sites' replacements of the function had another value at each, and `adopt` and `audit` passed. Once both had replaced it, an update of an older row got 22000.
+
+**Cause.** Each site computes the column itself, and nothing compared the results. The writer refused any value that its present function would not give.
+
+**Fix.** A revision carries a digest of each generated value that depends on code or settings. The standby's UPDATE leaves out the unchanged columns that such a value is made from, so it keeps an older value as the writer did, and names them only if the digests then differ. A row that still differs is listed as not fitting, so `adopt` and `audit` name it and a switch is refused. The writer accepts an older value if its head has that digest.
+
+**What is left.** PostgreSQL takes no value for such a column, so a row that differs is named but still served. Nothing compares a value that no revision has a digest of: that of a row last written before this fix, or before its column was added.
+
+**Cost.** About 70 bytes in each such revision, and one more read of the rows at the commit and three at the standby. That was not timed.
+
+**Test.** `test_a_generated_value_that_the_standby_computes_otherwise_is_named` and the one after it, in tests/adoption/test_access.py.

@@ -1,0 +1,59 @@
+-- PostgreSQL takes no value for a generated column, so each site computes its own, with whatever function it has then.
+-- A revision therefore carries digests of the writer's values, as the setting `siteswitch.computed`.
+
+-- Each stored column whose value the sites could compute differently, with SQL for its digest in row `t`.
+-- A new expression or type gives it a new label, so that no older digest is held against it.
+CREATE FUNCTION computed_columns(of regclass) RETURNS TABLE (name text, label text, digest text) LANGUAGE sql STABLE AS $$
+    SELECT name, left(md5(concat_ws(' ', name, type, pg_get_expr(expression, of))), 8),
+           format('md5(concat(num_nulls(t.%1$I), t.%1$I)) COLLATE "C"', name)
+    FROM generated_columns WHERE relation = of AND stored AND depends_on_settings(expression)
+$$;
+
+-- For each of these rows, its digests by label.
+CREATE FUNCTION computed(of regclass, names text[]) RETURNS TABLE (name text, digests jsonb) LANGUAGE plpgsql AS $$
+DECLARE
+    pairs text := (SELECT string_agg(format('%L, %s', label, digest), ', ') FROM computed_columns(of));
+BEGIN
+    IF pairs IS NOT NULL THEN
+        RETURN QUERY SELECT * FROM read_table(
+            format('SELECT s.name, jsonb_object(ARRAY[%s]) FROM unnest($1) s (name) JOIN ', pairs), of,
+            ' t ON ' || (key_sql(of)).matching, names);
+    END IF;
+END $$;
+
+-- Those of these rows that have another generated value here than the writer gave them.
+CREATE FUNCTION miscomputed(of regclass, names text[], settings jsonb[]) RETURNS TABLE (name text, problem text)
+LANGUAGE plpgsql AS $$
+DECLARE
+    wanted jsonb := (SELECT jsonb_object_agg(r.name, carried->'siteswitch.computed')
+                     FROM unnest(names, settings) r (name, carried) WHERE carried ? 'siteswitch.computed');
+BEGIN
+    IF wanted IS NOT NULL THEN
+        RETURN QUERY SELECT r.name, format(
+            'its generated column %s has another value here. Give both sites the same functions, and then set the columns '
+            'that it is made from to themselves', c.name)
+        FROM computed(of, names) r, computed_columns(of) c WHERE digests->label <> wanted->r.name->label;
+    END IF;
+END $$;
+
+-- A generated value is computed again only if an UPDATE names a column that it is made from, so the writer's may be from
+-- before its function was replaced. The unchanged ones are named only where the row's value turns out not to be the writer's.
+CREATE FUNCTION put_computed_rows(of regclass, names text[], images jsonb[], settings jsonb[]) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    sources text[];
+    again jsonb;
+BEGIN
+    IF NOT EXISTS (SELECT FROM unnest(settings) carried WHERE carried ? 'siteswitch.computed') THEN
+        PERFORM put_rows(of, names, images, settings);
+        RETURN;
+    END IF;
+    sources := ARRAY(SELECT c.name FROM generated_columns g JOIN columns c USING (relation)
+                     WHERE relation = of AND g.expression::text ~ format(':varattno %s ', c.number));
+    PERFORM put_rows(of, names, images, ARRAY(
+        SELECT carried || jsonb_build_object('siteswitch.unchanged', ARRAY(SELECT s FROM unnest(sources) s WHERE image->s = older->s))
+        FROM unnest(images, settings, images(of, names)) r (image, carried, older)));
+    again := (SELECT jsonb_object_agg(name, true) FROM miscomputed(of, names, settings));
+    PERFORM put_rows(of, array_agg(name), array_agg(image), array_agg(carried))
+    FROM unnest(names, images, settings) r (name, image, carried) WHERE again ? name HAVING count(*) > 0;
+END $$;
