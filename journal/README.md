@@ -180,6 +180,7 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [bursts](bursts.md) | Disasters that meet bursts of resends |
 | [check-of-0.6.0](check-of-0.6.0.md) | The last independent check of the promises |
 | [check-of-operations](check-of-operations.md) | An independent check of restores, hooks and the upgrade to 0.6.1 |
+| [check-of-six-fixes-and-spares](check-of-six-fixes-and-spares.md) | An independent check of the core, of six fixes, and of sites with spares |
 | [check-of-access](check-of-access.md) | An independent check of roles and adopted tables |
 | [check-of-core](check-of-core.md) | An independent check of 0.6.1's core, from clients' records |
 | [check-of-clients](check-of-clients.md) | An independent check of the fixes to deletes |
