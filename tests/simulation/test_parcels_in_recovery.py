@@ -16,6 +16,7 @@ from siteswitch.protocol.file_notes import FileChange
 from siteswitch.protocol.journal import Carriage
 from siteswitch.protocol.messages.parcels import FetchParcels, Keep
 from siteswitch.protocol.operations import Audit, Failover, Reconcile, Rejoin, Resolve, Switch
+from siteswitch.runtime.retry import persist
 from siteswitch_lab.simulation import layout
 from siteswitch_lab.simulation.layout import ALL, Layout
 
@@ -172,6 +173,23 @@ async def fetch_over_a_thin_link(scene):
 
 def test_parcels_that_queue_on_a_thin_link_are_asked_for_only_once():
     assert offences(fetch_over_a_thin_link, DEFAULTS) == []
+
+
+async def fetch_over_a_link_that_others_fill(scene):
+    async def behind_the_others(node, message, real):
+        await asyncio.sleep(40)
+        return await real()
+
+    version = await hold_a_parcel_everywhere(scene)
+    journal = scene.world.services["west-controller-0"]._site.journal
+    scene.intercept(FetchParcels, behind_the_others)
+    fetch = partial(fetch_parcels, journal, journal.state.voters, [version], lambda _, sealed: sealed)
+    found, _ = await scene.world.ask("west-controller-0", persist(fetch, 120), 200)
+    assert version in found
+
+
+def test_a_late_reply_makes_a_process_wait_longer_for_the_next():
+    assert offences(fetch_over_a_link_that_others_fill, DEFAULTS) == []
 
 
 async def give_up_a_site_that_has_no_key(scene):
