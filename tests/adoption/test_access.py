@@ -452,6 +452,19 @@ async def test_a_generated_value_survives_the_replacement_of_its_function(app):
     assert await owners_rows(app, ["app_slugs"]) == ["(1,a,1,aa)"]
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/replaced-generating-function.md")
+async def test_the_standby_holds_the_generated_value_that_the_writer_committed(app):
+    await app.sql(app.standby, SLUG.format("upper($1)"))
+    await write(app, "UPDATE app_slugs SET title = 'c'")
+    await app.agree("(SELECT title FROM app_slugs)")
+    [(held,)] = await app.rows(app.standby, "SELECT slug FROM app_slugs")
+    await app.sql(app.writer, SLUG.format("upper($1)"))
+    await write(app, "UPDATE app_slugs SET title = title")
+    await app.until(lambda: app.rows(app.standby, ALL_PLACED))
+    if held == "C":
+        pytest.fail("The standby computed its own value.")
+
+
 async def test_a_check_that_no_longer_holds_keeps_out_no_committed_row(app):
     await app.everywhere(
         """SET ROLE shop;

@@ -150,6 +150,21 @@ async def test_a_failover_between_two_renames_serves_no_old_value(app, shop, fir
     assert await app.agree(table) == ["(1,6)", "(2,7)"]
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Rows are placed by their columns' names.")
+async def test_a_failover_after_a_column_took_a_dropped_ones_name_serves_no_old_value(app, shop):
+    await shop.create("CREATE TABLE pairs (id int PRIMARY KEY, a int, b int)", "INSERT INTO pairs VALUES (1, 1, 2)")
+    shop.ask(migration := "ALTER TABLE pairs DROP a; ALTER TABLE pairs RENAME b TO a")
+    shop.ask("UPDATE pairs SET a = 3")
+    shop.fail_over()
+    served = shop.ask("SELECT b FROM pairs")
+    await app.sql(app.writer, migration)
+    shop.rejoin()
+    app.must("adopt")
+    assert await app.agree("pairs") == ["(1,3)"]
+    if served == [(2,)]:
+        pytest.fail("The new writer served the value that was replaced.")
+
+
 async def test_the_first_table_of_another_role_is_a_draft_too(app, shop):
     await app.everywhere("CREATE USER clerk PASSWORD 'secret'; GRANT CREATE ON SCHEMA public TO clerk")
     shop.ask("SELECT")

@@ -219,7 +219,7 @@ def test_the_resend_of_a_put_that_only_a_later_write_replaced_gets_its_first_ver
     assert holds(resend_a_put_that_was_built_on, CARRYING)
 
 
-async def retry_a_put_that_never_committed(world, clients, faults, operator):
+async def refuse_a_put_and_write_its_key(clients, faults, operator):
     change = replace(clients.new_put(PAGE), idempotent=True)
     await asyncio.sleep(2)
     with faults.cut([("west", "east"), ("witness", "east")]):
@@ -229,6 +229,11 @@ async def retry_a_put_that_never_committed(world, clients, faults, operator):
             assert (await operator.order(Failover("west"))).outcome == "done"
             assert (await first).outcome != "acknowledged"
     await write(clients, PAGE, "west")
+    return change
+
+
+async def retry_a_put_that_never_committed(world, clients, faults, operator):
+    change = await refuse_a_put_and_write_its_key(clients, faults, operator)
     assert (await operator.order(Rejoin("east"))).outcome == "done"
     await until(lambda: world.storage.sites["west"].shard(PAGE).tables.released)
     return (await clients.write(change, "west", resend=True)).outcome == "acknowledged"
@@ -236,6 +241,16 @@ async def retry_a_put_that_never_committed(world, clients, faults, operator):
 
 def test_the_retry_of_a_put_that_never_committed_is_a_first_try():
     assert holds(retry_a_put_that_never_committed, Layout())
+
+
+async def retry_before_the_rejoin(world, clients, faults, operator):
+    change = await refuse_a_put_and_write_its_key(clients, faults, operator)
+    return (await clients.write(change, "west", resend=True)).outcome in ("acknowledged", "unknown")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An open first try counts as one that was lost.")
+def test_such_a_retry_fails_no_condition_before_the_rejoin_either():
+    assert holds(retry_before_the_rejoin, Layout())
 
 
 async def restart_beneath_a_large_transaction(world, clients, *_):

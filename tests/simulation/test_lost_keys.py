@@ -5,8 +5,8 @@ from dataclasses import replace
 from functools import partial
 
 import pytest
-from steps import FILE, PAGE, until
-from test_carried import BARE, CARRYING, offences
+from steps import FILE, PAGE, holds, until
+from test_carried import BARE, CARRYING, offences, play
 from test_one_bad_shard import BAD
 from test_rebooted_keepers import power_cut_under_a_put
 
@@ -269,6 +269,21 @@ async def give_up_a_write_above_a_conflict(scene):
 
 def test_a_keys_line_names_a_write_that_was_given_up():
     assert offences(give_up_a_write_above_a_conflict) == []
+
+
+async def lose_two_bodies_of_one_key(scene):
+    scene.ending.enter_context(scene.faults.lagging("blobs", 20))
+    earlier, later = [(await scene.put(**BARE)).version for _ in range(2)]
+    await asyncio.sleep(2)
+    async with scene.failed_over():
+        found = {one.version for one in scene.world.storage.sites["west"].findings(each=True)}
+    assert later in found
+    return earlier in found
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a key's newest write is found dangling.")
+def test_a_write_that_lost_only_its_body_has_a_finding_behind_its_keys_line():
+    assert holds(partial(play, lose_two_bodies_of_one_key), CARRYING)
 
 
 async def put_to_a_shard_that_waits(scene):
