@@ -1,6 +1,6 @@
 # Timings of 0.6.0 and 0.6.1
 
-0.6.0 changed the write path and the repair, and most of its figures came from a busy machine. This page has every run of its last four timings, and of one for 0.6.1, on machines that ran nothing else.
+0.6.0 changed the write path and the repair, and most of its figures came from a busy machine. This page has every run of its last four timings, and of three for 0.6.1, on machines that ran nothing else.
 [Performance](../docs/performance.md) describes the loads.
 
 Each timing had a fresh virtual machine with 32 AMD EPYC threads. Its two sides ran in turn, three times each, with a new lab for each benchmark and no run to warm up.
@@ -8,7 +8,70 @@ The host was shared, so the tables say how long the machine waited for it. Each 
 
 ## What the fixes of 0.6.1 cost
 
-`9f1f878` has most of that release's fixes. Those that came after it were not timed. Each commit ran its own lab and checker, at 2,000 writes a second, 80 ms and 1,000 Mbit/s.
+Each commit ran its own lab and checker, at 2,000 writes a second, 80 ms and 1,000 Mbit/s. All eighteen benchmarks passed. Commits after `339bcbb` were not timed, and no fix was timed apart.
+
+| | Target | `bb02d29` (0.6.0) | `339bcbb` |
+| --- | --- | --- | --- |
+| `siteswitch bench pause --switches 5 --no-patroni` | | | |
+| A write of any kind, between switches: p50, ms | 110 for pages | **293**, **168**, **161** | **168**, **231**, **273** |
+| Its p99, ms | 200 | **2451**, **269**, **269** | **268**, **1674**, **1442** |
+| Its p99 during a switch, ms | | 1977, 679, 643 | 878, 1228, 1398 |
+| The median pause, s | | 0.370, 0.264, 0.247 | 0.411, 0.517, 0.495 |
+| The worst pause of five, s | 0.3 | **0.540**, **0.409**, **0.426** | **0.449**, **0.653**, **0.512** |
+| The worst gap with no switch, s | | 0.125, 0.071, 0.072 | 0.068, 0.071, 0.084 |
+| Switches aborted | 0 | 0, 0, 0 | 0, 0, 0 |
+| Writes failed in switches | 0 | **771**, 0, 0 | 0, 0, **98** |
+| Writes answered 503, over the whole load | | 5406, 0, 0 | 0, 388, 384 |
+| `siteswitch bench emergency` | | | |
+| Until writes open, s | 1 | 0.91, 0.87, 0.99 | **2.63**, **2.70**, **2.73** |
+| Until the complete report, s | 2.5 | **2.71**, **2.63**, **3.14** | **2.54**, **2.77**, **2.81** |
+| Its lines | | 57336, 57307, 57335 | 57409, 57366, 57337 |
+| Reading it, s | | 1.32, 1.29, 1.27 | 2.14, 2.43, 2.27 |
+| The old site's stores start, s | | 11.9, 10.5, 10.7 | 11.1, 11.4, 12.7 |
+| Rejoin and repair, s | 8 | **12.6**, **12.5**, **13.4** | **11.6**, **13.0**, **13.8** |
+| `siteswitch bench carried`, in which every put was carried | | | |
+| Lines `lost` or `dangling` | 0 | 0, 0, 0 | 0, 0, 0 |
+| Lines `stale`; `resurrected`; `maybe_lost` | | 69, 52, 59; 23, 21, 22; 19, 27, 29 | 49, 55, 58; 20, 25, 22; 16, 11, 20 |
+| Until writes open, s | 1 | **1.07**, **1.18**, **1.17** | **2.72**, **2.61**, **2.67** |
+| Until every carried key is served, s | 3 | 1.39, 1.48, 1.46 | 1.40, 1.35, 1.38 |
+| Reading the report, s | | 0.24, 0.28, 0.28 | 0.40, 0.39, 0.40 |
+| The old site's stores start, s | | 10.4, 10.4, 10.3 | 8.9, 8.9, 9.1 |
+| Rejoin and repair, s | | 5.2, 4.2, 4.4 | 3.8, 4.0, 3.9 |
+| Over all of a run's benchmarks | | | |
+| CPU-seconds used | | 6882, 6774, 6988 | 6793, 7043, 7348 |
+| CPU-seconds waited for the host | | 168, 30, 47 | 19, 94, 34 |
+
+**The median of all 15 pauses rose from 0.27 to 0.49 s,** and the ranges of the runs' medians do not meet. **Writes open 1.5 to 1.8 s later after a failover,** and reading the large report takes 1 s longer.
+
+**Writes were slow in two of the new commit's runs, and in one of the old commit's.** Those three also answered some with 503. The new commit's third run waited less for the host than the old commit's third, which was quick, so that total does not explain it.
+The ranges overlap, and three runs cannot say whether writes have become slower. We did not repeat them. The ranges also overlap for the worst pause, the time to the report and the large repair.
+
+### The SQL gateway
+
+Each run was `siteswitch bench gateway --files 0`. All six met the benchmark's own expectations, and each waited under a CPU-second for the host. A rate is pgbench's count over its 5 s.
+
+| | `bb02d29` (0.6.0) | `18272c1` |
+| --- | --- | --- |
+| Reads a second, from 8 clients: simple | 6249, 6773, 5774 | 3159, 3292, 3237 |
+| Extended | 6362, 6750, 5830 | 3065, 3422, 3150 |
+| Prepared | 7044, 7442, 6250 | 3337, 3714, 3207 |
+| Prepared, with no gateway | 39750, 41302, 41263 | 36151, 43951, 39985 |
+| The gateway's CPU for a prepared read, µs | 138, 129, 155 | 288, 261, 299 |
+| A lone client's mean read, ms | 0.62, 0.74, 0.71 | 1.20, 1.05, 1.14 |
+| The same with no gateway, ms | 0.18, 0.19, 0.19 | 0.18, 0.17, 0.18 |
+| One-row commits a second, from 32 clients | 147, 147, 148 | 135, 147, 140 |
+| Their mean, ms | 204, 206, 204 | 217, 207, 212 |
+| The gateway's CPU for each, ms | 1.86, 1.78, 1.86 | 2.58, 2.24, 2.44 |
+| A lone client's mean commit, ms | 182, 180, 181 | 187, 183, 188 |
+| The library's median commit, ms | 179, 180, 185 | 187, 184, 189 |
+
+**A gateway answers half as many reads.** It has one core, and each read takes twice the CPU. That fits [the query that now follows each read](safe-reads.md). A commit takes about 8 ms longer, and a third more CPU.
+
+No commit runs beside these reads, so they leave out the wait for one to become safe. No benchmark times that wait, or Django.
+
+### An earlier commit
+
+`9f1f878` lacks many of that release's fixes. Each commit ran its own lab and checker, at 2,000 writes a second, 80 ms and 1,000 Mbit/s.
 
 Seventeen of the eighteen benchmarks passed the checker. **The last `emergency` of `9f1f878` has no verdict.** We stopped it after 103 s of about 180, when the time set for the whole timing ran out, and did not repeat it.
 Its log shows a failover of 2.4 s, with a complete report of 57,315 keys.
@@ -187,7 +250,7 @@ Each run was `python journal/carried-failover/short.py stall`, and then `outage`
 - The rough load's pause, and the pause of `7da473c`.
 - Under the rough load, a failover ordered 4 s after the loss, and when writes of every kind open. The benchmark orders it at once, and times the first write of any kind.
 - Carried puts in turn with bare ones, or with 0.5.0, on one machine.
-- The journal in place of the stores' replication, `bench death` and the gateways.
+- The journal in place of the stores' replication, `bench death`, the S3 gateway and Django.
 
 No run here was profiled.
 

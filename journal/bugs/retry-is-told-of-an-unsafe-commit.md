@@ -8,6 +8,6 @@
 
 **Fix.** A read's result or error waits until every commit that the database shows is safe: at the gateway, in Django's requests and jobs, and in `guard.transaction`. See [the options](../safe-reads.md).
 
-**Cost.** One more query to the database for each read. Just after a commit, also about a round trip between the sites, and a scribe must be in office.
+**Cost.** One more query to the database for each read. Just after a commit, also about a round trip between the sites, and a scribe must be in office. With this and the release's other fixes, a gateway answers [half as many reads](../release-timings.md#the-sql-gateway).
 
 **Test.** tests/adoption/test_unsafe_reads.py, and `test_a_row_is_shown_only_once_its_commit_is_safe` in tests/gateway/test_connections.py.
