@@ -281,7 +281,7 @@ def ids_after_a_failover(app, connect):
         return {table: value(client, f"INSERT INTO {table} DEFAULT VALUES RETURNING id") for table in tables}
 
 
-UNTOLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/failover-lost-a-setval.md")
+UNTOLD = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/failover-lost-a-setval.md")
 
 
 @pytest.mark.parametrize(
@@ -295,4 +295,5 @@ UNTOLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/b
     ],
 )
 def test_a_failover_loses_no_setval(ids_after_a_failover, table):
-    assert ids_after_a_failover[table] > 900000000
+    if (drawn := ids_after_a_failover[table]) <= 900000000:
+        pytest.fail(f"The new writer gave out {drawn}.")

@@ -664,6 +664,19 @@ def test_a_stalled_put_needs_no_line_if_an_unanswered_carried_one_has_replaced_i
     assert failures(Run().play(before_failover=stall, **hooks)) == expected
 
 
+@pytest.mark.parametrize("status", [NO_ANSWER, 200, 503])
+def test_a_put_that_ended_long_before_a_stalled_one_cannot_have_replaced_it(status):
+    def stall(run):
+        run.step("plan", "drill", untested=[], carry_bytes=None)
+        older = run.write("victim", status=status)
+        run.clock += 30
+        run.step("fault", "stall", "rows")
+        run.write("victim", bare=True)
+        run.replay("victim", older)
+
+    assert failures(Run().play(before_failover=stall)).get("complete_report") == VICTIM
+
+
 def close_as_unavailable(run):
     for call in run.calls:
         if (call.phase, call.key) == ("closing", "victim"):

@@ -14,9 +14,11 @@ from test_old_disks import put_back
 from siteswitch.guard import Condition
 from siteswitch.journal.keeper import Keeper
 from siteswitch.journal.parcels import Depot
+from siteswitch.protocol.findings import End
 from siteswitch.protocol.messages.keepers import Gossip
 from siteswitch.protocol.messages.parcels import Ship
 from siteswitch.protocol.operations import Failover, Reconcile, Rejoin, Resolve
+from siteswitch.protocol.salvage import as_salvaged
 from siteswitch.recovery.repair.means import Means
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.sequences import Stage
@@ -196,6 +198,25 @@ async def restore_past_a_put_that_awaited_its_outcome(scene):
 
 def test_the_parcel_of_a_put_that_cannot_have_been_acknowledged_is_let_go():
     assert offences(restore_past_a_put_that_awaited_its_outcome) == []
+
+
+async def drop_the_parcel_of_a_put_whose_answer_was_lost(scene):
+    storage = scene.world.storage
+    scene.stall()
+    restore = Stage(*scene.cast).back_up("east")
+    put = await scene.put(condition=Condition(exists=False))
+    row, [rows] = storage.committed[put.version].revision, storage.sites["west"].rows
+    put.outcome, put.version, put.carried = "unknown", 0, False
+    with scene.faults.stopped("east", "witness"):
+        await restore()
+        scene.ending.close()
+        rows.tables.stranded[row.version] = as_salvaged(row)
+        await rows.release([End(row.version, "removed", "")])
+        await scene.operator.order(ALONE)
+
+
+def test_the_checker_does_not_let_that_of_a_put_with_a_safe_outcome_go():
+    assert [rule for rule, _ in offences(drop_the_parcel_of_a_put_whose_answer_was_lost)] == ["custody"]
 
 
 async def empty_the_witness(scene):

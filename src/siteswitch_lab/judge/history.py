@@ -160,14 +160,14 @@ class History:
             if read.status == 200 and read.write in history.writes:
                 history.writes[read.write].versions.add(read.version)
         deletes = [
-            (write.began, max(write.versions) if write.versions else self._highest_version(call))
+            (write.began, max(write.versions) if write.versions else self.highest_version(call))
             for write in history.writes.values()
             for call in write.calls
             if call.method == "DELETE" and not call.refused
         ]
         history.deletes = Staircase(deletes) if deletes else None
 
-    def _highest_version(self, unanswered: Call) -> int:
+    def highest_version(self, unanswered: Call) -> int:
         """It lies below every write sent after it must have arrived. A frozen node or a cut link may hold it."""
         moment = unanswered.end + LATE_SECONDS
         for start, end in self._outages:

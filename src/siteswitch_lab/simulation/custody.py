@@ -35,6 +35,8 @@ class Custody:
 
     def _is_an_untold_parcel(self, put: Revision) -> bool:
         """A restore took its row, so only its parcel is left. It had to wait for its outcome, and got no answer."""
+        if self._has_fate(put, Fate.COMMITTED):
+            return False  # Only its answer was lost.
         shards = {name: one.shard(put.key) for name, one in self._storage.sites.items()}
         copies = (table.get(put.version) for s in shards.values() for table in (s.tables.revisions, s.tables.stranded))
         tries = [one for one in self._record.attempts if (one.change.key, one.change.data) == (put.key, put.data)]
@@ -73,9 +75,12 @@ class Custody:
 
     def _was_refused(self, write: Revision) -> bool:
         """Its database went back to before it, the journal says that it never happened, and nobody was told it had."""
-        entries = (entry for disk in self._world.disks.values() for entry in disk.entries(write.version))
         told = any(one.outcome == "acknowledged" and one.version == write.version for one in self._record.attempts)
-        return not told and any((write.version, Fate.REFUSED) in entry.records().fates for entry in entries)
+        return not told and self._has_fate(write, Fate.REFUSED)
+
+    def _has_fate(self, write: Revision, fate: Fate) -> bool:
+        entries = (entry for disk in self._world.disks.values() for entry in disk.entries(write.version))
+        return any((write.version, fate) in entry.records().fates for entry in entries)
 
     def _replaces(self, write: Revision, later: Revision) -> bool:
         """It is the same write again, or was made on top of it, or its site made it with no other site's write between

@@ -69,6 +69,10 @@ def _was_replaced(history: History, failover: Failover, key: Key, version: int) 
         and read.sent > failover.step.end
         and read.write in writes
         and history.may_be_carried(writes[read.write].calls[0])
+        and any(
+            not (call.acknowledged or call.refused) and read.version <= history.highest_version(call)
+            for call in writes[read.write].calls
+        )
         for read in history.keys[key].reads
     )
 
