@@ -8,6 +8,6 @@
 
 **Fix.** It follows every move.
 
-**Cost.** Each process begins the wait as it hears of the switch. A write that is ready before that ends takes one more round trip, or up to 3 s beside a frozen process.
+**Cost.** Each process begins the wait as it hears that the switch is safe. At first it began on hearing of it, and an independent check showed in the simulator that the wait could then run out while the old leases were still being renewed. A write that is ready before that ends takes one more round trip, or up to 3 s beside a frozen process.
 
-**Test.** See `test_nor_is_one_acknowledged_after_a_switch`, in tests/simulation/test_acknowledgements.py.
+**Test.** See `test_nor_is_one_acknowledged_after_a_switch` and the test after it, in tests/simulation/test_acknowledgements.py.

@@ -1,6 +1,7 @@
 """What a client is told of a delete, a commit or a resend stays true."""
 
 import asyncio
+import contextlib
 from dataclasses import replace
 from functools import partial
 from unittest import mock
@@ -17,6 +18,7 @@ from siteswitch.guard.parcels import Packer
 from siteswitch.protocol.file_notes import FileChange
 from siteswitch.protocol.journal import Carriage, Fate, Intent
 from siteswitch.protocol.keys import Condition
+from siteswitch.protocol.messages.keepers import Append
 from siteswitch.protocol.operations import Failover, Reconcile, Rejoin, Switch
 from siteswitch.replication import rows
 from siteswitch.runtime import clock
@@ -199,6 +201,35 @@ async def write_after_a_switch_that_a_process_missed(world, clients, faults, ope
 
 def test_nor_is_one_acknowledged_after_a_switch():
     assert holds(write_after_a_switch_that_a_process_missed, Layout())
+
+
+async def write_after_a_switch_whose_opening_was_slow(world, clients, faults, operator):
+    async def cut_at_the_opening(node, message, timeout_s, call=world.network.call):
+        if isinstance(message, Append) and message.epoch > epoch and not cut.is_set():
+            outage.enter_context(faults.isolated("west"))
+            cut.set()
+        return await call(node, message, timeout_s)
+
+    await asyncio.sleep(4)
+    epoch, cut, scribe, web = world.state().epoch, asyncio.Event(), world.process("east-scribe-0"), world.process(WEB)
+    with contextlib.ExitStack() as outage, mock.patch.object(world.network, "call", cut_at_the_opening):
+        switching = asyncio.create_task(operator.order(Switch("west")))
+        await cut.wait()
+        world.loop.pause(scribe)  # Or it would take the writes back.
+        await asyncio.sleep(4)
+        world.loop.pause(web)
+    while (await clients.write(clients.new_put(PAGE), "west")).outcome != "acknowledged":
+        await asyncio.sleep(0.05)
+    with mock.patch.object(world.loop, "current", web):
+        claims_to_write = world.services[WEB].writable()
+    for process in (scribe, web):
+        world.loop.resume(process)
+    assert (await switching).outcome == "done"
+    return not claims_to_write
+
+
+def test_nor_after_a_switch_that_was_heard_of_long_before_it_was_safe():
+    assert holds(write_after_a_switch_whose_opening_was_slow, Layout())
 
 
 async def resend_a_put_that_was_built_on(world, clients, faults, operator):
