@@ -1,0 +1,22 @@
+"""The read check empties the application's cache in each new era, and does not leave that to the watcher."""
+
+from unittest import mock
+
+import pytest
+import redis
+
+from siteswitch.gateway.cache import CacheEmptyingGuard
+from siteswitch.guard import Guard, Unavailable
+
+
+async def test_a_cache_that_was_emptied_in_an_earlier_era_stops_reads_until_it_is_emptied_again(monkeypatch):
+    monkeypatch.setattr(Guard, "expect_read", mock.AsyncMock())
+    guard, empty = CacheEmptyingGuard.__new__(CacheEmptyingGuard), mock.AsyncMock(side_effect=redis.TimeoutError)
+    guard._cache, guard._viewer = mock.Mock(register_script=lambda _: empty), mock.Mock(era="new")
+    guard._emptied_in = "old"
+    with pytest.raises(Unavailable, match="must be emptied"):
+        await guard.expect_read()
+    assert not guard.may_read()
+    empty.side_effect = None
+    await guard.expect_read()
+    assert guard.may_read()
