@@ -25,6 +25,14 @@ def test_first(module_lab): pass
 def test_second(module_lab): pass
 def test_in_the_wrong_pool(): binaries.fetch()
 """
+OPEN_BUGS = """
+import pytest, time
+pytestmark = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+
+def test_shown(): pytest.fail("The bug.")
+@pytest.mark.timeout(1)
+def test_hung(): time.sleep(600)
+"""
 
 
 @pytest.fixture
@@ -56,6 +64,12 @@ def test_a_test_that_wants_servers_in_the_wrong_pool_fails_and_is_told_why(run, 
     assert "loadavg: " in output
     recorded = times.refreshed({"gone.py": 1}, [tmp_path / "build/tests/labs.xml"])
     assert "test_suite.py" in recorded and "gone.py" not in recorded
+
+
+@pytest.mark.parametrize(("chosen", "code"), [("shown", 0), ("hung", 1)])
+def test_a_hang_is_no_expected_failure(run, tmp_path, chosen, code):
+    (tmp_path / "test_suite.py").write_text(OPEN_BUGS)
+    assert run(f"test_{chosen}")[0] == code
 
 
 def test_a_large_machine_gives_each_pool_its_own_cores_and_starts_only_the_labs_that_fit():

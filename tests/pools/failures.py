@@ -22,8 +22,12 @@ def pytest_runtest_protocol(item):
 
 
 @pytest.hookimpl(wrapper=True, tryfirst=True)
-def pytest_runtest_makereport(item):
+def pytest_runtest_makereport(item, call):
     report = yield
+    # A timeout raises what `pytest.fail` does, and is no open bug's expected failure.
+    if hasattr(report, "wasxfail") and call.excinfo and str(call.excinfo.value).endswith("from pytest-timeout."):
+        del report.wasxfail
+        report.outcome = "failed"
     if report.failed:
         base = item.config._tmp_path_factory.getbasetemp()
         report.sections.append(("The machine's pressure", _pressure(base)))
