@@ -45,3 +45,54 @@ An independent check read every removed or changed line of `git diff 3391a074..a
 | Every other file | Stricter | Only new cases or assertions. |
 
 Six strict expected failures are new: in test_drafts, test_dumps, test_like_postgres, test_losses, test_django_answers and test_deposed. None replaces a passing case.
+
+## From 18272c12 to bc301c21
+
+A second independent check read these changes in the same way, with no lab. Nothing in contracts changed.
+
+### Weaker, and mended
+
+| Change | What passed unseen | Mend |
+| --- | --- | --- |
+| Judge: `_was_replaced` | It took any carried put for the replacement. Planted: an unanswered put from 30 s before the stall is served over the acknowledged one, with no line. Every promise passed. An acknowledged or refused put still broke another. | The put must be unanswered, and recent enough to have that version, as a delete must. No drill has run with that. |
+| Simulator: `_is_an_untold_parcel` | It also excused a put whose outcome was safe, and whose answer was lost. Planted: dropping that parcel gave no offence, even after a read had shown the put. | No keeper may hold its commit. Seed 710242 is still excused on 3391a074. The other seeds have not run with that. |
+| test_gateway, `..._nor_its_old_cache` | Stricter about the failover. But the jam now stops reads before it, so the refusal no longer shows that a new era stops them. | test_cache_eras.py, which fails with that fault planted. |
+| test_like_postgres, the two expected failures of `setval` | They accepted any assertion of their fixture's, such as a refused failover. The three other cases would have shown that, and the two old ones keep their bound. | They accept only the low id. That has not been run. |
+| Every expected failure of `pytest.fail.Exception` | A hang, since pytest-timeout raises that too. Planted: it counted as expected. | A timeout always fails. |
+
+### Weaker still
+
+Planting these faults takes a lab.
+
+| Change | What could pass unseen | To make it as strict |
+| --- | --- | --- |
+| packaging/test_upgrade, the wait for the casebook | A failover that is refused for up to 120 s after an upgrade in an emergency. The manual names no such wait. | Drop it, now that the upgrade no longer gives way. Or have the manual and the test both wait for `check`. |
+| packaging/test_upgrade, the kill | An old web process that ignores SIGTERM once it has no lease. That hang is untraced, so today's code may have it too. | Send SIGTERM to one of today's, under load and with no lease. |
+| test_dumps and test_buckets, `DROP SCHEMA` | Any number of deadlocks, for up to 1,200 s. The runbook allows for one with the application, but these tests have none connected, so theirs is with the harness. | Bound the tries, and have the runbook name the harness. |
+
+### The others
+
+| Change | Verdict | Why |
+| --- | --- | --- |
+| packaging/test_upgrade, the questions and the status | As strict | The same answers and limit. Less of the outage is the test's own, which leaves the system more of the 60 s. |
+| api/conftest | As strict | The lines are frozen, and are counted again at any change. A real casebook keeps its counts too. |
+| test_lost_keys | Stricter | The same rows, and the transaction must now stay whole. |
+| test_carried, test_incarnations, test_losses | Stricter | Expected failures must pass. |
+| test_access, generated values | Stricter | The expected failure must pass, and three commands must name the column. |
+| test_unsafe_reads | Stricter | A new way. Each must still show a safe row, so the errors that it now catches hide no broken one. |
+| test_pause_hooks, test_rival_orders, test_hook_processes, times.json | As strict | A new argument, and the tests' order. |
+| Every other file | Stricter | Only new cases or assertions. |
+
+Six more expected failures are new: the raced plan, the committing routine, the dropped index, the row lock, the advisory lock and the temporary table. Each is strict, replaces no passing case, and accepts only its own offence, but for the hang above.
+
+### What a slow machine could fail
+
+None of these was seen to fail.
+
+- `test_no_probe_passes_over_an_old_snapshot_that_cannot_be_emptied` probes once. A probe that the cache does not answer in 0.25 s passes.
+- `test_a_delete_that_was_given_up_in_gunicorn_s_queue_is_not_run` relies on `MSG_MORE`, which holds the request for about 0.2 s. If the test stalls for longer before its `shutdown`, the delete runs.
+- The fixture of `test_a_failover_loses_no_setval` now makes five commits across a cut link, not two, with one try each.
+
+### In the source
+
+The wait for the old writer's readers [began before the switch was safe](bugs/editor-misses-own-write-after-a-switch.md). That is fixed, and its test fails without the fix.
