@@ -299,7 +299,8 @@ def test_no_probe_passes_over_an_old_snapshot_that_cannot_be_emptied(app, gatewa
         cache.execute_command("ACL", "SETUSER", "default", "-flushdb")
         try:
             cache.mset({"page": "old", MARKER: "an earlier era"})
-            assert gateways.probe(app.writer, "/readable") == 503
+            wait_for(app.lab.folder, "a failed probe", lambda: gateways.probe(app.writer, "/readable") == 503)
+            assert [gateways.probe(app.writer, "/readable") for _ in range(20)] == [503] * 20
         finally:
             cache.execute_command("ACL", "SETUSER", "default", "+flushdb")
         wait_for(app.lab.folder, "writes", lambda: gateways.probe(app.writer, "/writable") == 200)
