@@ -196,6 +196,7 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [check-of-tables](check-of-tables.md) | An independent check of adopted tables, migrations and restores |
 | [check-of-safe-reads](check-of-safe-reads.md) | An independent check of safe reads and missed transactions |
 | [check-of-takeovers-and-balancers](check-of-takeovers-and-balancers.md) | An independent check of clients under takeovers, and behind balancers |
+| [check-of-the-last-changes](check-of-the-last-changes.md) | An independent check of nine late changes, and the recorded check again |
 | [run-c](full-size/run-c.md) | The whole data and load |
 
 ## The lab
