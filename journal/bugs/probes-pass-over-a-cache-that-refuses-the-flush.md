@@ -8,6 +8,8 @@
 
 **Fix.** A refusal makes the gateway forget that it has emptied the cache. A URL with an option that has no value is refused.
 
+At first every refusal counted, and a second check showed that a long script in the cache then stopped the site's SQL. A server that says `BUSY` answers nobody, so that does not count.
+
 **Cost.** While the cache refuses the gateway's script, the gateway passes no query.
 
 **Test.** `test_no_probe_passes_over_an_old_snapshot_that_cannot_be_emptied` in tests/adoption/test_gateway.py, and tests/gateway/test_cache_urls.py.

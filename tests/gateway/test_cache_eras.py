@@ -20,3 +20,14 @@ async def test_a_cache_that_was_emptied_in_an_earlier_era_stops_reads_until_it_i
     empty.side_effect = None
     await guard.expect_read()
     assert guard.may_read()
+
+
+@pytest.mark.parametrize(("answer", "reads"), [("BUSY Valkey is busy running a script.", True), ("NOREPLICAS", False)])
+async def test_a_refusal_stops_reads_unless_the_cache_answers_nobody(monkeypatch, answer, reads):
+    monkeypatch.setattr(Guard, "expect_read", mock.AsyncMock())
+    guard = CacheEmptyingGuard.__new__(CacheEmptyingGuard)
+    empty = mock.AsyncMock(side_effect=redis.ResponseError(answer))
+    guard._cache, guard._viewer = mock.Mock(register_script=lambda _: empty), mock.Mock(era="now")
+    guard._emptied_in = "now"
+    await guard._watch()
+    assert guard.may_read() is reads

@@ -76,8 +76,9 @@ class CacheEmptyingGuard(Guard):
         try:
             if await self._cache.register_script(_EMPTY_ONCE)(_KEYS, [era := self._viewer.era]):
                 log.info("emptied the application's cache")
-        except (ResponseError, AuthenticationError):  # It answers others, and nothing shows which era it holds.
-            self._emptied_in = ""
+        except (ResponseError, AuthenticationError) as refusal:
+            if not str(refusal).startswith("BUSY "):  # It answers others, and nothing shows which era it holds.
+                self._emptied_in = ""
             raise
         self._emptied_in = era
 
