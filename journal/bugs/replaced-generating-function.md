@@ -10,6 +10,8 @@
 
 **What is left.** PostgreSQL takes no value for such a column, so a row that differs is named but still served. Nothing compares a value that no revision has a digest of: that of a row last written before this fix, or before its column was added.
 
+A second check found that the standby's second UPDATE named every source, and so computed a row's other generated values anew. It now names only the sources of those that differ. Still open: a row stays listed after `SET EXPRESSION` has made its values equal, and a lapsed CHECK stops `adopt`.
+
 **Cost.** About 70 bytes in each such revision, and one more read of the rows at the commit and three at the standby. That was not timed.
 
 **Test.** `test_a_generated_value_that_the_standby_computes_otherwise_is_named` and the one after it, in tests/adoption/test_access.py.

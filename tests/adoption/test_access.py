@@ -465,6 +465,19 @@ async def test_the_standby_holds_the_generated_value_that_the_writer_committed(a
         pytest.fail("The standby computed its own value.")
 
 
+async def test_computing_one_generated_value_again_leaves_the_row_s_others(app):
+    generated = ", ".join(f"{name} text, slug_{name} text GENERATED ALWAYS AS (slug({name})) STORED" for name in "ab")
+    await app.everywhere(f"SET ROLE shop; CREATE TABLE app_pairs (id int PRIMARY KEY, {generated})")
+    app.must("adopt")
+    await write(app, "INSERT INTO app_pairs (id, a, b) VALUES (1, 'a', 'b')")
+    assert await owners_rows(app, ["app_pairs"]) == ["(1,a,A,b,B)"]
+    await app.everywhere(SLUG.format("$1 || $1"))
+    await write(app, "UPDATE app_pairs SET a = a")
+    assert await owners_rows(app, ["app_pairs"]) == ["(1,a,aa,b,B)"]
+    await write(app, "UPDATE app_pairs SET b = b; UPDATE app_slugs SET title = title")
+    assert await owners_rows(app, ["app_pairs"]) == ["(1,a,aa,b,bb)"]
+
+
 async def test_a_check_that_no_longer_holds_keeps_out_no_committed_row(app):
     await app.everywhere(
         """SET ROLE shop;

@@ -22,7 +22,7 @@ BEGIN
 END $$;
 
 -- Those of these rows that have another generated value here than the writer gave them.
-CREATE FUNCTION miscomputed(of regclass, names text[], settings jsonb[]) RETURNS TABLE (name text, problem text)
+CREATE FUNCTION miscomputed(of regclass, names text[], settings jsonb[]) RETURNS TABLE (name text, problem text, generated text)
 LANGUAGE plpgsql AS $$
 DECLARE
     wanted jsonb := (SELECT jsonb_object_agg(r.name, carried->'siteswitch.computed')
@@ -31,7 +31,7 @@ BEGIN
     IF wanted IS NOT NULL THEN
         RETURN QUERY SELECT r.name, format(
             'its generated column %s has another value here. Give both sites the same functions, and then set the columns '
-            'that it is made from to themselves', c.name)
+            'that it is made from to themselves', c.name), c.name
         FROM computed(of, names) r, computed_columns(of) c WHERE digests->label <> wanted->r.name->label;
     END IF;
 END $$;
@@ -53,7 +53,12 @@ BEGIN
     PERFORM put_rows(of, names, images, ARRAY(
         SELECT carried || jsonb_build_object('siteswitch.unchanged', ARRAY(SELECT s FROM unnest(sources) s WHERE image->s = older->s))
         FROM unnest(images, settings, images(of, names)) r (image, carried, older)));
-    again := (SELECT jsonb_object_agg(name, true) FROM miscomputed(of, names, settings));
-    PERFORM put_rows(of, array_agg(name), array_agg(image), array_agg(carried))
+    -- For each row, the sources of the values that differ. Its other generated values must stay as they are.
+    again := (SELECT jsonb_object_agg(name, named) FROM (
+        SELECT m.name, jsonb_agg(c.name) AS named FROM miscomputed(of, names, settings) m
+        JOIN generated_columns g ON g.name = m.generated JOIN columns c USING (relation)
+        WHERE relation = of AND g.expression::text ~ format(':varattno %s ', c.number) GROUP BY m.name) differing);
+    PERFORM put_rows(of, array_agg(name), array_agg(image), array_agg(carried || jsonb_build_object(
+        'siteswitch.unchanged', ARRAY(SELECT s FROM unnest(sources) s WHERE NOT again->name ? s))))
     FROM unnest(names, images, settings) r (name, image, carried) WHERE again ? name HAVING count(*) > 0;
 END $$;
