@@ -31,13 +31,13 @@ def test_a_wait_counts_from_the_request_and_not_from_the_hang_up(queued):
     time.sleep(0.3)
     theirs.close()
     assert not ours.recv(100)
-    assert 0.25 < clients._waited_s(ours) < 250
+    assert 0.25 < clients.waited_s(ours) < 250
 
 
 @pytest.mark.parametrize(("given_up_s", "waited_s", "refused"), [(600, 400, True), (600, 200, False), (1, 400, False)])
 def test_only_a_long_wait_that_was_given_up_shortens_the_queue(queued, monkeypatch, given_up_s, waited_s, refused):
     backlog, gone, waiting = clients.Backlog(), queued(given_up=True)[0], queued()[0]
-    monkeypatch.setattr(clients, "_waited_s", {gone: given_up_s, waiting: waited_s}.get)
+    monkeypatch.setattr(clients, "waited_s", {gone: given_up_s, waiting: waited_s}.get)
     backlog.admit(waiting)
     with pytest.raises(Unavailable, match="hung up"):
         backlog.admit(gone)

@@ -22,6 +22,8 @@ That alone was not enough. On a starved machine the queue settled at the clients
 
 Two other ways were considered, and not tried. The judge could let an unanswered delete take effect at any later time, which the promises allow; but an editor would still lose a page, and the judge would miss real losses. And every hang-up could undo its request at once, as under ASGI; but then closing a tab during a usual save would undo it, after whatever else the view had done.
 
+An independent check then showed that a body of 150 KB hides the hang-up until it is read, and that such a request committed within its 5 s. The wait in the queue now counts towards those. It also found that one client's giving up in a stall of 8 s got 7 of 10 patient writes refused.
+
 **Cost.** Two system calls for each request. A client that closes its sending half, or hangs up as soon as it has sent, may get 503. A slow request that outlasts its proxy's timeout is undone. Other WSGI servers are as before.
 
 **Test.** The drills, with their load, timing and judge unchanged. `tests/test_django_backlog.py`, `test_a_delete_that_was_given_up_in_gunicorn_s_queue_is_not_run` in `tests/adoption/test_django.py`, and the two cases on hang-ups under gunicorn in `tests/adoption/answering.py`.

@@ -8,6 +8,8 @@
 
 **Fix.** A block runs in a transaction, as a call does. One that commits by itself cannot, and is run again outside it. That case is open, since the guard sees no commit inside a routine.
 
+A second check showed that a block then failed after a raw `BEGIN`. No transaction is begun for it inside another.
+
 **Cost.** Each block pays for the guard's commit. One that commits by itself runs its first part twice, and the first run is rolled back.
 
 **Test.** `a_routine_s_delete_that_finds_nothing_waits_too` in `tests/adoption/answering.py`. The open case is an expected failure in `tests/adoption/test_django_answers.py`.

@@ -23,7 +23,7 @@ def expect_client(client: socket.socket) -> None:
         raise Unavailable("The client has hung up.")
 
 
-def _waited_s(client: socket.socket) -> float:
+def waited_s(client: socket.socket) -> float:
     if client.family == socket.AF_UNIX:
         return 0
     [milliseconds] = _LAST_DATA_MS.unpack(client.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_MS.size))
@@ -40,12 +40,12 @@ class Backlog:
         self._longest_s = self._until = 0.0
 
     def admit(self, client: socket.socket) -> None:
-        waited_s, now = _waited_s(client), time.monotonic()
+        wait_s, now = waited_s(client), time.monotonic()
         try:
             expect_client(client)
         except Unavailable:
-            if waited_s > _LONG_WAIT_S:
-                self._longest_s, self._until = waited_s / 2, now + waited_s
+            if wait_s > _LONG_WAIT_S:
+                self._longest_s, self._until = wait_s / 2, now + wait_s
             raise
-        if now < self._until and waited_s > self._longest_s:
+        if now < self._until and wait_s > self._longest_s:
             raise Unavailable("This site has more requests than it can answer in time. Try again.")

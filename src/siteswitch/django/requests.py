@@ -16,7 +16,7 @@ from django.conf import settings
 from django.db import InterfaceError, OperationalError, connections, transaction
 from django.http import HttpRequest
 
-from siteswitch.django.clients import expect_client
+from siteswitch.django.clients import expect_client, waited_s
 from siteswitch.django.outcome import Outcome
 from siteswitch.django.postgresql.holding import HoldingWrapper
 from siteswitch.guard import GuardError, Key, OutcomeUnknown, SyncGuard, Unavailable
@@ -24,13 +24,15 @@ from siteswitch.guard import GuardError, Key, OutcomeUnknown, SyncGuard, Unavail
 _SAFE_METHODS = ("GET", "HEAD", "OPTIONS", "TRACE")
 _OUTAGES = (OperationalError, InterfaceError, redis.ConnectionError, redis.TimeoutError)
 _GRACE_S = 5.0
-"""A request that has begun may commit for this long whatever its client does, so closing a tab undoes no usual save."""
+"""A request may commit for this long after it came, whatever its client does, so closing a tab undoes no usual save."""
 
 
 class RequestTransaction:
     def __init__(self, request: HttpRequest, outcome: Outcome, guard: SyncGuard) -> None:
         self._guard = guard
-        self.client, self._began = request.META.get("gunicorn.socket"), time.monotonic()
+        self.client = request.META.get("gunicorn.socket")
+        # A hang-up in the queue is hidden behind a large body until that is read, so the wait counts too.
+        self._began = time.monotonic() - (waited_s(self.client) if self.client else 0)
         self.outcome, self.is_safe = outcome, request.method in _SAFE_METHODS
         self.raised: GuardError | None = None
         """An error of the guard that the view, or a middleware, did not catch."""
