@@ -6,8 +6,10 @@
 
 **Cause.** Eight replies of 1 MiB queued on one connection, each with 15 s to arrive. The late ones filled the link and were thrown away.
 
-**Fix.** A call is given up only once no reply at all has come from that keeper for 15 s. A second check showed the same on an `ha` lab, where several auditors fill the link and none sees the others' replies. So a call that is given up on is still listened for. If its reply comes, the process waits up to 120 s for each in the next ten minutes. Doubling the wait at each timeout would also have slowed a failover beside a dead keeper.
+**Fix.** A call is given up only once no reply at all has come from that keeper for 15 s.
 
-**Cost.** For ten minutes after a late reply, a hung keeper holds a fetch for 120 s. A link that takes longer than that for one reply is still too thin.
+**Still open.** A second check showed the same on an `ha` lab: 28 to 41 MB received for 10 MB, and no progress. We guessed that several auditors fill the link, and that none sees the others' replies. So we listened on for a call that was given up, and let a late reply raise the wait to 120 s. That mended a scripted simulation, but not the lab, which still had 39 of 40 files to go after 161 s and 31 MB. The change was taken out, and the cause is not known for sure.
 
-**Test.** `test_parcels_that_queue_on_a_thin_link_are_asked_for_only_once` and `test_a_late_reply_makes_a_process_wait_longer_for_the_next`, in tests/simulation/test_parcels_in_recovery.py.
+**Cost.** None. A link that takes over 15 s for one reply is still too thin.
+
+**Test.** `test_parcels_that_queue_on_a_thin_link_are_asked_for_only_once`, in tests/simulation/test_parcels_in_recovery.py.

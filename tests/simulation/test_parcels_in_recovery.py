@@ -1,12 +1,13 @@
 """A put that counts as carried can be had from its parcel, and one that cannot says so."""
 
 import asyncio
+import contextlib
 import copy
 from functools import partial
 
 import pytest
-from steps import FILE, PAGE, beneath_the_loss, until
-from test_carried import offences
+from steps import FILE, PAGE, beneath_the_loss, holds, until
+from test_carried import offences, play
 
 from siteswitch.auditor import auditor
 from siteswitch.guard import Payload
@@ -184,12 +185,17 @@ async def fetch_over_a_link_that_others_fill(scene):
     journal = scene.world.services["west-controller-0"]._site.journal
     scene.intercept(FetchParcels, behind_the_others)
     fetch = partial(fetch_parcels, journal, journal.state.voters, [version], lambda _, sealed: sealed)
-    found, _ = await scene.world.ask("west-controller-0", persist(fetch, 120), 200)
-    assert version in found
+
+    async def arrives():
+        with contextlib.suppress(Unreachable):
+            return version in (await persist(fetch, 120))[0]
+
+    return await scene.world.ask("west-controller-0", arrives(), 200)
 
 
-def test_a_late_reply_makes_a_process_wait_longer_for_the_next():
-    assert offences(fetch_over_a_link_that_others_fill, DEFAULTS) == []
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/parcels-fetched-again-and-again.md")
+def test_parcels_arrive_over_a_link_that_other_processes_fill():
+    assert holds(partial(play, fetch_over_a_link_that_others_fill), DEFAULTS)
 
 
 async def give_up_a_site_that_has_no_key(scene):

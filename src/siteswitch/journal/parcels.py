@@ -4,6 +4,7 @@ A parcel is safe once two places hold it. A keeper refuses those of a sealed epo
 later one has every parcel that was ever safe, until both sites have verified its put.
 """
 
+import asyncio
 import logging
 import math
 from collections.abc import Callable, Iterable, Sequence
@@ -27,6 +28,7 @@ from siteswitch.runtime.tasks import Tasks
 log = logging.getLogger(__name__)
 T = TypeVar("T")
 _REPLY_BYTES = 1 << 20
+_ANSWER_S, _QUEUED_S = 15.0, 600.0
 _PASS_ON_S = _CONNECT_S = 2.0
 _REFILLED_AT_ONCE = 500
 _CHECK_S = 2.0
@@ -35,6 +37,21 @@ _CHECK_S = 2.0
 async def open_channels(journal: Journal) -> None:
     """Parcels have connections of their own, and a new one costs two round trips."""
     await journal.ask(Keep(0, []), _CONNECT_S)
+
+
+async def _ask_for(journal: Journal, keeper: str, versions: list[Version]) -> Kept:
+    """A process's replies queue on one connection. So a call is given up only once they have all stopped coming."""
+    asking = asyncio.ensure_future(journal.network.call(keeper, FetchParcels(versions), _QUEUED_S))
+    try:
+        replies = None
+        while replies != (replies := journal.parcel_replies[keeper]):
+            if (await asyncio.wait([asking], timeout=_ANSWER_S))[0]:
+                kept = asking.result()
+                journal.parcel_replies[keeper] += 1
+                return kept
+        raise Unreachable(f"{keeper}: no answer in time")
+    finally:
+        asking.cancel()
 
 
 async def fetch_parcels(
@@ -59,7 +76,7 @@ async def fetch_parcels(
     async def ask(keeper: str, left: list[Version]) -> None:
         sealed_off, forgot_through, emptied_through = True, 0, 0
         while left:
-            kept = await journal.parcel_calls.ask(keeper, left)
+            kept = await _ask_for(journal, keeper, left)
             sealed_off &= kept.promised >= promised
             forgot_through = max(forgot_through, kept.forgot_through)
             emptied_through = max(emptied_through, kept.emptied_through)
@@ -177,7 +194,7 @@ class Depot:
                     elif self._shelf.size >= self._most_bytes:
                         raise Unreachable("this keeper has no room for parcels")
                     else:
-                        sealed = (await self._journal.parcel_calls.ask(keeper, left)).sealed
+                        sealed = (await _ask_for(self._journal, keeper, left)).sealed
                         found = [(version, one) for version, one in zip(left, sealed, strict=False) if one]
                         if found and not await self._writes.submit(found):
                             raise Unreachable("this keeper's disk takes no parcels")
