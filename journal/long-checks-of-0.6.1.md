@@ -28,3 +28,16 @@ They have not been run whole. These ran on 3391a074, beside eight other labs, an
 Each page had a delete that was sent to east during the first switch and never answered. We think that those waited in its queue for a minute and then took effect, where the judge allows 10 s. No access log proves it, and the judge is unchanged.
 
 We suspected that the new wait of reads had cut Django's capacity. Side by side, 3c55b224 and 3391a074 both passed with no timeout, at medians of 1.6 to 5.0 s and 1.5 to 5.6 s. So the drill runs near its limit on either.
+A later failure's database [proved the guess](bugs/django-ran-abandoned-requests.md).
+
+## After the last fixes
+
+On 5afd86b1, 500 fresh seeds ran, and two failed. The long drills were not run again.
+
+| Seeds | Options | Failed |
+| --- | --- | --- |
+| 830000 to 830099, 830200 to 830299, 830400 to 830499 | `--carry all --repair` | 830477: puts that were in flight as their database restarted stay `maybe_lost` after the rejoin. All three keepers had lost or old disks, in turn. |
+| 830100 to 830199 | | None |
+| 830300 to 830399 | `--lose-data` | 830355: [a restored standby serves a gap](bugs/restored-standby-serves-a-gap.md). |
+
+On 18272c12, 19 of the bugs' 257 scripts ran, and all held.
