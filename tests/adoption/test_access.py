@@ -8,6 +8,7 @@ import sys
 
 import asyncpg
 import pytest
+from earlier import upgrade
 
 from siteswitch.guard.proofs import Proofs
 from siteswitch_lab import configs
@@ -118,7 +119,7 @@ async def test_the_upgrade_closes_what_the_release_left_open(app, releases):
     subprocess.run(app.command("--overwrite-standby"), env=releases("0.6.0"), check=True)
     assert await open_parts(app, "east") >= {("guest", "note_files"), ("reporter", "siteswitch.revisions")}
     for role in ("keeper", "auditor", "scribe", "controller", "web"):
-        app.lab.restart(*(node.name for node in app.lab.nodes(role=role)))
+        upgrade(app.lab, *(node.name for node in app.lab.nodes(role=role)))
     await app.until(lambda: write(app, "UPDATE app_users SET visits = 1", "clerk"))
     assert await app.agree("app_users") == ['("hidden token","hidden password",1)']
     app.switch()

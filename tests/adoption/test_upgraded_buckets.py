@@ -8,6 +8,7 @@ from pathlib import Path
 
 import obstore
 import pytest
+from earlier import upgrade
 from msgspec.structs import replace
 
 from siteswitch import guard
@@ -49,7 +50,7 @@ async def test_a_file_that_was_deleted_since_the_release_gave_it_back_is_not_ser
     await obstore.head_async(bucket, "passport")
     await obstore.delete_async(bucket, ["passport", "wanted"])
     roles = ("keeper", "auditor", "scribe", "controller", "web")
-    app.lab.restart(*(node.name for role in roles for node in app.lab.nodes(role=role)))
+    upgrade(app.lab, *(node.name for role in roles for node in app.lab.nodes(role=role)))
 
     async def named():
         answer = app.adopt()

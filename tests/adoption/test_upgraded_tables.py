@@ -6,6 +6,7 @@ import subprocess
 import sys
 
 import pytest
+from earlier import upgrade
 
 from siteswitch_lab.lab import Lab
 
@@ -39,7 +40,7 @@ async def test_a_table_that_the_release_could_not_keep_exactly_must_be_compared_
     subprocess.run(app.command(), env=releases("0.4.0"), check=True)
     app.lab.snapshot("east-rows-0")
     for role in ("keeper", "auditor", "scribe", "controller", "web"):
-        app.lab.restart(*(node.name for node in app.lab.nodes(role=role)))
+        upgrade(app.lab, *(node.name for node in app.lab.nodes(role=role)))
 
     async def changed():
         problems = (await asyncio.to_thread(app.lab.run, "check"))[1].get("problems", [])

@@ -12,11 +12,13 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
+from functools import partial
 from pathlib import Path
 from urllib.parse import urlsplit
 
 import asyncpg
 import pytest
+from earlier import upgrade
 
 from siteswitch.stores.postgres.schemas import if_outdated
 from siteswitch_lab import configs
@@ -253,7 +255,7 @@ def test_it_is_upgraded_under_load_and_a_process_that_was_left_out_only_refuses(
     def script(trial):
         with trial.load():
             trial.settle()
-            trial.fault("restart", *names(lab, *HARNESS))
+            upgrade(lab, *names(lab, *HARNESS), restart=partial(trial.fault, "restart"))
             eventually(lambda: trial.status().get("writer") == "west")
             eventually(lambda: all(ask(lab, site, "GET", "/readable")[0] == 503 for site in SITES))
             requests = [("GET", "/pages/Kept"), ("PUT", "/media/Late", b"late"), ("DELETE", "/pages/Kept")]
@@ -262,7 +264,7 @@ def test_it_is_upgraded_under_load_and_a_process_that_was_left_out_only_refuses(
             answers = {site: [answer.result()[0] for answer in asked[site]] for site in SITES}
             refusals = {"east": [503, 307, 307], "west": [503, 503, 503]}
             trial.expect(answers == refusals, "an old process refuses every request", answers)
-            # An earlier release's process may never exit. The kill is not on record, so it excuses no refusal.
+            # An earlier release's can deadlock as it exits. The kill is not on record, so it excuses no refusal.
             lab.kill(*names(lab, "web"))
             trial.fault("restart", *names(lab, "web"))
             wait_until_readable(lab, *SITES)
@@ -298,9 +300,9 @@ def test_the_reports_and_conflicts_of_several_shards_stay_whole(releases, releas
         old.rejoin("east")
         held = conflicts(old)
         # The old controllers, which drop what they think is settled, outlive the rest.
-        lab.restart(*names(lab, "keeper", "auditor", "scribe", "web"))
+        upgrade(lab, *names(lab, "keeper", "auditor", "scribe", "web"))
         eventually(lambda: ask(lab, "west", "PUT", "/media/After", b"bytes")[0] in (200, 201))
-        lab.restart(*names(lab, "controller"))
+        upgrade(lab, *names(lab, "controller"))
         new.wait_until_sound()
         eventually(lambda: new.run("reconcile")["outcome"] == "done")
         assert conflicts(new) == held
@@ -327,7 +329,7 @@ def test_a_writer_that_does_not_come_back_from_the_upgrade_loses_nothing_unliste
     old.run("lab", "kill", "west")
     old.run("lab", "unstall", "rows")
 
-    lab.restart(*(name for name in names(lab, *HARNESS, "web") if not name.startswith("west")))
+    upgrade(lab, *(name for name in names(lab, *HARNESS, "web") if not name.startswith("west")))
     eventually(lambda: new.run("status").get("writer") == "west")
     # An order is refused while the casebook has nowhere to record it.
     eventually(lambda: not sql(lab, "east", if_outdated("siteswitch_casebook")))

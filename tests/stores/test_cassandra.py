@@ -4,7 +4,10 @@ import asyncio
 import contextlib
 import os
 import socket
+import subprocess
+import sys
 import time
+from pathlib import Path
 from unittest import mock
 
 import pytest
@@ -183,3 +186,9 @@ async def test_each_address_of_a_hosts_name_is_tried(stores_lab, connect, monkey
     store = connect(config, hosts=[f"content.test:{port}"])
     await store.install()
     await store.try_write("two addresses")
+
+
+@pytest.mark.parametrize("store", ["closed", "left open"])
+def test_a_process_exits_though_the_driver_is_connecting(stores_lab, store):
+    command = [sys.executable, Path(__file__).with_name("ending_early.py"), stores_lab.config_path, store]
+    assert subprocess.check_output(command, timeout=300) == b"ended\n"
