@@ -46,11 +46,3 @@ def test_a_seed_replays_exactly_whatever_the_hash_seed():
     first, second = (run.communicate()[0].splitlines()[:-1] for run in runs)
     assert len(first) > 1000
     assert [(one, other) for one, other in zip(first, second, strict=False) if one != other][:1] == []
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/restored-standby-serves-a-gap.md")
-def test_a_standby_that_was_just_restored_shows_no_transaction_without_an_earlier_one():
-    [outcome] = run_seeds([830355], lose_data=True)
-    assert {promise for promise, _ in outcome.offences} <= {"whole_transactions"}
-    if outcome.offences:
-        pytest.fail(str(outcome.offences[0]))

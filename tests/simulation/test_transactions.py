@@ -6,13 +6,15 @@ import copy
 from functools import partial
 
 import pytest
-from steps import holds, until
+from steps import holds, refuse, until
 
 from siteswitch.auditor import auditor
 from siteswitch.guard import Refused, WrongSite, carrying
 from siteswitch.journal import chain
+from siteswitch.journal.feed import Feed
 from siteswitch.protocol.journal import Fate, Intent
 from siteswitch.protocol.keys import Revision, Write
+from siteswitch.protocol.ledger import Ledger
 from siteswitch.protocol.messages.scribes import NoteTables
 from siteswitch.protocol.operations import Failover, Reconcile, Rejoin, Switch
 from siteswitch.replication import backlog, follower
@@ -62,10 +64,10 @@ def test_a_move_brings_every_acknowledged_transaction_without_the_auditors(move,
         assert [finding for finding in world.storage.sites["west"].findings() if finding.key[0] == KIND] == []
         moved.append(True)
 
-    async def only_after_the_move(site, transactions):
+    async def only_after_the_move(site, *rest):
         while site.name == "west" and not moved:
             await asyncio.sleep(0.1)
-        return await apply_transactions(site, transactions)
+        return await apply_transactions(site, *rest)
 
     moved = []
     monkeypatch.setattr(follower, "apply_transactions", only_after_the_move)
@@ -257,9 +259,9 @@ def test_a_follower_that_wakes_late_copies_no_row_ahead_of_its_transaction(monke
         await world.ask("west-auditor-0", settle_absent_rows(site, site.stores.cells[0], missed, with_peer=True), 5)
         assert shows(world, "west", later) == [False, False]
 
-    async def noting_the_site(site, transactions):
+    async def noting_the_site(site, *rest):
         sites[site.name] = site
-        return await apply_transactions(site, transactions)
+        return await apply_transactions(site, *rest)
 
     sites = {}
     monkeypatch.setattr(follower, "apply_transactions", noting_the_site)
@@ -348,6 +350,39 @@ def test_a_database_that_cannot_unseal_a_transaction_serves_no_part_of_it(fail_o
                 if fail_over:
                     disaster.enter_context(faults.stopped("east"))
             await (operator.order(Failover("west")) if fail_over else asyncio.sleep(10))
+
+    run(script)
+
+
+@pytest.mark.parametrize("move", [None, Switch, Failover])
+def test_a_standby_that_was_just_restored_gets_no_transaction_without_an_earlier_one(move, monkeypatch):
+    """Seen in seed 830355. The marks stand still, as behind an open upload, so none of them shows the restore."""
+
+    async def script(world, clients, faults, operator):
+        async def restoring_once(revisions, *rest):
+            if [row.key[1] for row in revisions] == ["row-1"] and not west.restores:
+                west.restore(backup)
+            answer = await apply_whole(revisions, *rest)
+            seen.append([bool(west.head((KIND, name))) for name in ("row-0", "row-1")])
+            return answer
+
+        faults.loses_data, [west], seen = True, world.storage.sites["west"].rows, []
+        with monkeypatch.context() as held:
+            held.setattr(follower.Follower, "_advance", lambda *_: asyncio.sleep(0, True))
+            if move:  # It then applies both transactions itself, each in its own batch.
+                held.setattr(chain, "_PAGE_ENTRIES", 1)
+                held.setattr(Feed, "recall", lambda _, since, *__: asyncio.sleep(0, ([], Ledger(since))))
+                held.setattr(follower, "apply_transactions", refuse)
+            await asyncio.sleep(1)
+            backup, apply_whole, west.apply_whole = copy.deepcopy(west.tables), west.apply_whole, restoring_once
+            earlier = await transact(world, WEB, ["row-0"])
+            await asyncio.sleep(1)
+            later = await transact(world, WEB, ["row-1"], reads=["row-0"])
+            moving = move and asyncio.create_task(operator.order(move("west")))
+            await until(lambda: all(shows(world, "west", later)))
+        assert west.restores and [False, True] not in seen
+        assert not moving or (await moving).outcome == "done"
+        assert everywhere(world, earlier, later)
 
     run(script)
 
@@ -552,10 +587,10 @@ def test_status_counts_the_rows_that_the_standby_has_yet_to_apply_but_none_as_at
         await asyncio.sleep(1)
         assert await figures() == (0, 0)
 
-    async def only_once_released(site, transactions):
+    async def only_once_released(site, *rest):
         while site.name == "west" and not released:
             await asyncio.sleep(0.1)
-        return await apply_transactions(site, transactions)
+        return await apply_transactions(site, *rest)
 
     released = []
     monkeypatch.setattr(follower, "apply_transactions", only_once_released)

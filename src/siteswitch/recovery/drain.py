@@ -22,7 +22,7 @@ from siteswitch.protocol.trust import Trust
 from siteswitch.protocol.versions import Version
 from siteswitch.replication.backlog import Backlogs
 from siteswitch.replication.tombstones import apply_tombstones, evictions_of, objects_of, undo_deletes
-from siteswitch.replication.transactions import apply_transactions
+from siteswitch.replication.transactions import Restarted, apply_transactions
 from siteswitch.replication.trust import watch
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
@@ -82,6 +82,8 @@ class Drain:
         self._first_look: dict[Store, Trust] = {}
         """At the cell's stores, before anything was checked. The proof holds only for those incarnations."""
         self._marks: dict[Lane, Version] = {}
+        self._refused = False
+        """The database has refused a transaction. No later one may be applied then, and no proof holds."""
         self._changed = Signal()
         self._in_order = asyncio.Lock()
         self._pending: dict[int, Batch] = {}
@@ -140,7 +142,7 @@ class Drain:
     async def _doubt(self) -> str:
         """Why what has been checked may not be here any more."""
         for store, trust in (await watch.look(self._site, self._cell, _SILENT_STORE_S)).items():
-            if not trust.continues(self._first_look[store]):
+            if (store == "rows" and self._refused) or not trust.continues(self._first_look[store]):
                 # A body store gives no sign of a restart, so its silence counts as one.
                 what = "database has restarted" if store == "rows" else f"store for {store} fell silent or went back"
                 return f"{self._site.name}'s {what}, and may have lost writes that had been checked"
@@ -221,8 +223,15 @@ class Drain:
         await self._backlogs.ensure(store, self._above(store, batch), self._site.journal.age_s(batch))
 
     async def _transactions(self, batch: Batch) -> None:
-        lacking = await apply_transactions(self._site, batch.transactions, self._marks["rows"])
-        await self._backlogs.ensure("rows", lacking, math.inf)
+        if self._refused:
+            return
+        life = self._first_look["rows"].state.incarnation
+        try:
+            lacking = await apply_transactions(self._site, batch.transactions, life, self._marks["rows"])
+        except Restarted:
+            self._refused = True
+        else:
+            await self._backlogs.ensure("rows", lacking, math.inf)
 
     async def _rows_and_cache(self, batch: Batch) -> None:
         stores, deletes = self._site.stores, Batch(self._above("tombstones", batch), losses=batch.losses)

@@ -13,11 +13,19 @@ from siteswitch.replication.trust import watch
 from siteswitch.runtime import sealing
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.site import Site
+from siteswitch.stores.base import StoreError
 from siteswitch.stores.carrying import can_carry, carrying
 
 
-async def apply_transactions(site: Site, transactions: Sequence[Carried], above: Version = 0) -> list[Intent]:
-    """Calls must not overlap. Those up to `above` are known to be here.
+class Restarted(StoreError):
+    """The database may lack transactions that it was given, so the work must begin again from its stored mark."""
+
+
+async def apply_transactions(
+    site: Site, transactions: Sequence[Carried], life: str, above: Version = 0
+) -> list[Intent]:
+    """Calls must not overlap. Those up to `above`, and all before these, are known to be here in this `life` of the
+    database. In any other life that is not known, so it raises `Restarted` rather than apply one.
 
     Returns the rows that are not here and whose values have left the journal. Both sites had verified those, so only a
     database that has gone backwards lacks any, or a site that was given up on.
@@ -38,7 +46,8 @@ async def apply_transactions(site: Site, transactions: Sequence[Carried], above:
                 lacking += [row if row.deleted else as_hole(row) for row in missing]
     if lacking:
         await _stop_serving(site, lacking, through=max(some[-1].version for some in rows))
-    await store.apply_whole(revisions)
+    if not await store.apply_whole(revisions, life):
+        raise Restarted("the database has restarted, and may have lost earlier transactions")
     if lacking:
         await take_numbers(site)
     return lacking

@@ -8,8 +8,11 @@ from siteswitch.stores.sharded import Stores
 
 
 class Carrying(Protocol):
-    async def apply_whole(self, revisions: Sequence[Revision]) -> None:
-        """In one transaction, add those that are neither here nor lost. They do not replicate."""
+    async def apply_whole(self, revisions: Sequence[Revision], life: str) -> bool:
+        """In one transaction, add those that are neither here nor lost. They do not replicate.
+
+        False if it has refused them all, because the database is no longer in that life.
+        """
 
     async def sealing_keys(self, more: Sequence[bytes] = ()) -> list[bytes]:
         """All of them, once these have been added."""
