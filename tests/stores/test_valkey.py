@@ -2,6 +2,7 @@
 
 import asyncio
 import subprocess
+import sys
 from contextlib import asynccontextmanager, suppress
 
 import other_servers
@@ -186,3 +187,34 @@ async def test_the_other_sites_node_may_take_longer_than_a_reader_would_wait(tmp
             assert await stores.caches[0].get([]) == (5, [])
         finally:
             await stores.close()
+
+
+RELEASED_READER = """
+import asyncio, contextlib, sys
+from siteswitch.config import CacheConfig, Secret
+from siteswitch.stores.base import StoreError
+from siteswitch.stores.valkey import ValkeyCache
+
+async def fill():
+    cache, key = ValkeyCache(CacheConfig([sys.argv[1]], Secret(sys.argv[2])), sys.argv[1]), ("page", "Lost")
+    while True:
+        with contextlib.suppress(StoreError):
+            await cache.reset(5)
+            await cache.fill([(key, *await cache.tickets([key]), 3, b"older")])
+            return await cache.get([key])
+
+assert asyncio.run(fill()) == (5, [b"older"])
+"""
+
+
+@pytest.mark.parametrize("release", ["0.3.0", "0.4.0", "0.5.0", "0.6.0"])
+async def test_a_node_that_a_release_may_have_filled_with_lost_keys_is_not_believed(tmp_path, releases, release):
+    keys = [("page", "Lost")]
+    with other_servers.redis(tmp_path) as config:
+        reader = [sys.executable, "-c", RELEASED_READER, config.nodes[0], config.password.reveal()]
+        subprocess.run(reader, env=releases(release), check=True, timeout=300)
+        async with opened(config) as cache:
+            assert await persist(lambda: cache.get(keys), 30) == (0, [None])
+            assert not await persist(lambda: cache.advance(5, 6), 30)
+            await persist(lambda: cache.reset(6), 30)
+            assert await persist(lambda: cache.get(keys), 30) == (6, [None])

@@ -41,6 +41,8 @@ _SHARED = "INUSE"
 _MARK = b"v1:mark"
 _RUN = b"v1:run"
 _PLACE = b"v1:place"
+_RULES = b", without lost keys"
+"""It is part of the place. A node that was filled under other rules has no mark, so it is emptied before it is used."""
 _OWNER = b"v1:owner"
 _NOTICES = b"v1:notices"
 _LAST_NOTICE = b"v1:notice"
@@ -189,7 +191,7 @@ class ValkeyCache:
         self._name = f"cache {address}"
         self.ownership = Ownership(self._name, f"empty its database {config.database}")
         self._place = b"%d of %d" % (config.nodes.index(address) + 1, len(config.nodes))
-        self._place += b" by shard" if config.by_shard else b""
+        self._place += (b" by shard" if config.by_shard else b"") + _RULES
         self._connection = Connection(lambda: Pipeline.open(config, address), Pipeline.close)
         self._failing_since: float | None = None
         self._asked: tuple[Pipeline | None, bytes] = None, b""
