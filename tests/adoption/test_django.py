@@ -173,8 +173,9 @@ async def test_a_delete_that_was_given_up_in_gunicorn_s_queue_is_not_run(django_
     await browser.edit("east", "Kept", "text")
     request = f"POST /wiki/Kept/delete HTTP/1.0\r\nCookie: csrftoken={TOKEN}\r\nX-CSRFToken: {TOKEN}\r\n\r\n"
     with socket.create_connection(django_site.environments["east"]["ADDRESS"].split(":")) as client:
-        client.sendall(request.encode(), socket.MSG_MORE)  # So it arrives along with the hang-up, as after a wait.
-        client.shutdown(socket.SHUT_WR)
+        with django_site.frozen("east"):
+            client.sendall(request.encode())
+            client.shutdown(socket.SHUT_WR)
         assert client.recv(100).split()[1] == b"503"
     assert (await browser.send("east", "/wiki/Kept/"))[0] == 200
     assert (await browser.send("east", "/wiki/Kept/delete", {}))[0] == 302

@@ -96,7 +96,8 @@ async def test_nothing_commits_from_the_first_statements_of_a_restore(app):
 async def test_a_restore_that_breaks_off_after_only_a_unique_index_is_not_taken_for_a_migration(app):
     await app.everywhere("CREATE UNIQUE INDEX lowered ON items (lower(name))")
     async with app.guard() as opened, app.connect() as connection:
-        await app.sql(app.writer, "SET application_name = pg_restore; DROP INDEX lowered")
+        # A server's process outlasts its connection for a moment, and must not pass for a restore that goes on.
+        await app.sql(app.writer, "SET application_name = pg_restore; DROP INDEX lowered; RESET application_name")
         await app.sql(app.standby, "DROP INDEX lowered")
         with pytest.raises(guard.Unavailable, match="restore"):
             async with opened.transaction(connection):

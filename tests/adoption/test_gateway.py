@@ -6,6 +6,7 @@ import json
 import os
 import subprocess
 import sys
+import time
 import urllib.error
 import urllib.request
 
@@ -286,11 +287,17 @@ def test_a_cache_url_with_a_namespace_is_refused(app, gateways, command):
     assert "only the database's number" in " ".join(done.stderr.split())
 
 
+def passes_at_once(gateways, site):
+    """A probe gives the cache 0.25 s, and then takes it for one that answers nobody."""
+    began = time.monotonic()
+    return gateways.probe(site, "/readable") != 503 and time.monotonic() - began < 0.25
+
+
 def test_no_probe_passes_over_a_cache_from_an_old_snapshot(app, gateways):
     with redis.Redis.from_url(cache_url(app.lab, app.writer)) as cache:
         for _ in range(5):
             cache.mset({"page": "old", MARKER: "an earlier era"})
-            assert gateways.probe(app.writer, "/readable") == 503 or not cache.exists("page")
+            assert not (passes_at_once(gateways, app.writer) and cache.exists("page"))
 
 
 def test_no_probe_passes_over_an_old_snapshot_that_cannot_be_emptied(app, gateways):
@@ -299,6 +306,7 @@ def test_no_probe_passes_over_an_old_snapshot_that_cannot_be_emptied(app, gatewa
         cache.execute_command("ACL", "SETUSER", "default", "-flushdb")
         try:
             cache.mset({"page": "old", MARKER: "an earlier era"})
+            assert not passes_at_once(gateways, app.writer)
             wait_for(app.lab.folder, "a failed probe", lambda: gateways.probe(app.writer, "/readable") == 503)
             assert [gateways.probe(app.writer, "/readable") for _ in range(20)] == [503] * 20
         finally:
