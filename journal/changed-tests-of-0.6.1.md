@@ -96,3 +96,29 @@ None of these was seen to fail.
 ### In the source
 
 The wait for the old writer's readers [began before the switch was safe](bugs/editor-misses-own-write-after-a-switch.md). That is fixed, and its test fails without the fix.
+
+## From bc301c21 to e23ac5b8
+
+A third independent check read these changes.
+
+| Change | Verdict | Why |
+| --- | --- | --- |
+| test_gateway, `..._that_cannot_be_emptied` | **Weaker**, and mended below | It waited for a failed probe, so the gateway's watcher could stand in for the probe's own refusal. |
+| test_like_postgres, `setval` | Stricter | The same bound. Its expected failures accept only the low id. |
+| test_losses, the open delete | As strict | One more row, and the same assertions. |
+| test_acknowledgements, test_django_backlog | As strict | Moved or renamed code. |
+| answering.py, pools/failures.py and every other file | Stricter | Only new cases, and a hang is no expected failure. |
+
+### Tests that were made steady or stricter
+
+| Test | What was wrong | Change |
+| --- | --- | --- |
+| test_dumps, `..._after_only_a_unique_index_...` | This expected failure could pass. The server's process outlasts its connection, and still bore the name `pg_restore`. With that process frozen, the commit was refused. | The session gives up the name before it ends. With the same freeze, the commit goes through. |
+| test_django, the delete in gunicorn's queue | `MSG_MORE` held the request for only 0.2 s. | gunicorn is frozen until the client has hung up. |
+| test_gateway, both probes of an old snapshot | By design, a probe passes if the cache takes over 0.25 s. One test did not allow for that, and the other allowed for any first probe. | Both excuse only a probe that took that long. test_cache_eras.py shows the probe's own refusal with no limit. A longer limit was not tried: the manual's balancer probes every 200 ms. |
+| packaging/test_upgrade | It waited for the casebook. | The wait is gone, since [the command waits](bugs/order-before-the-upgrade.md). |
+| test_dumps and test_buckets, `DROP SCHEMA` | Any number of tries. | Four tries, and the runbook names the harness. |
+
+One try of `DROP SCHEMA` would not be steady, since PostgreSQL rolls back whichever side looks for the deadlock first. On one core, none of 120 drops failed, and four took the second that a deadlock costs. With a `deadlock_timeout` of 45 s it was none and four of 130, which shows no gain.
+
+Two suspects were left as they are. On one core, all 77 commits across the cut link of the `setval` fixture succeeded, and pauses of 25 s and 12 s changed none of its five results. The swap of columns in test_drafts failed as expected with pauses between its steps, and with lagging rows.

@@ -20,7 +20,6 @@ import asyncpg
 import pytest
 from earlier import upgrade
 
-from siteswitch.stores.postgres.schemas import if_outdated
 from siteswitch_lab import configs
 from siteswitch_lab.drills.base import NO_FAILOVER, switch_under_load
 from siteswitch_lab.judge import runs
@@ -317,7 +316,14 @@ def test_the_reports_and_conflicts_of_several_shards_stay_whole(releases, releas
 
 @pytest.mark.long
 @pytest.mark.parametrize("release", RELEASES)
-def test_a_writer_that_does_not_come_back_from_the_upgrade_loses_nothing_unlisted(old):
+@pytest.mark.parametrize("late", [(), ("auditor",)], ids=["together", "the auditors after the order"])
+def test_a_writer_that_does_not_come_back_from_the_upgrade_loses_nothing_unlisted(old, late):
+    def at_east(*roles):
+        return [name for name in names(lab, *roles) if not name.startswith("west")]
+
+    def orders_logged():
+        return sum(lab.log(name).read_text().count("failover-") for name in at_east("controller"))
+
     lab, new, paths = old.lab, Release(old.lab, os.environ), [f"/pages/Lost-{number}" for number in range(8)]
     old.run("lab", "stall", "rows")
     lab.kill(*(node.name for node in lab.nodes("east", "auditor")))
@@ -329,12 +335,16 @@ def test_a_writer_that_does_not_come_back_from_the_upgrade_loses_nothing_unliste
     old.run("lab", "kill", "west")
     old.run("lab", "unstall", "rows")
 
-    upgrade(lab, *(name for name in names(lab, *HARNESS, "web") if not name.startswith("west")))
+    upgrade(lab, *at_east(*(role for role in (*HARNESS, "web") if role not in late)))
     eventually(lambda: new.run("status").get("writer") == "west")
-    # An order is refused while the casebook has nowhere to record it.
-    eventually(lambda: not sql(lab, "east", if_outdated("siteswitch_casebook")))
+    with ThreadPoolExecutor() as pool:
+        earlier = orders_logged()
+        failover = pool.submit(new.run, "failover", "--to", "east", "--confirm-down", "west")
+        for name in at_east(*late):
+            eventually(lambda: orders_logged() > earlier)
+            lab.start(name)
+    assert failover.result()["writer"] == "east", failover.result()["reason"]
     # The journal of 0.3.0 has no row's values, so its transactions can only be listed.
-    assert new.run("failover", "--to", "east", "--confirm-down", "west")["writer"] == "east"
     [lines] = [lines for lines in new.reports().values() if "Lost-0" in lines]
     listed = {key for key, line in lines.items() if line[-1] == "open"}
     assert listed == {*(path.removeprefix("/pages/") for path in paths), *"67" * old.loses_transactions}

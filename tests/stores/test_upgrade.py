@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from siteswitch.protocol.keys import Revision, Write
 from siteswitch.protocol.versions import pack
 from siteswitch.replication.losses import loss_of
-from siteswitch.stores.base import Floors, StoreError
+from siteswitch.stores.base import Floors, NotUpgraded, StoreError
 from siteswitch.stores.postgres import PostgresCasebook, PostgresRows, schemas
 from siteswitch.stores.postgres.database import Database
 
@@ -149,6 +149,17 @@ async def test_a_released_conflict_still_names_its_stranded_write(empty, release
     await casebook.install()
     [line] = await casebook.findings()
     assert (line.key, line.state, line.stranded) == (("page", name), "conflict", pack(3, 1042))
+    await casebook.close()
+
+
+async def test_a_released_casebook_says_that_it_awaits_its_upgrade(empty, released):
+    command = [sys.executable, "-c", OLD_CONFLICT, empty.primary, empty.password.reveal(), "any"]
+    await asyncio.to_thread(subprocess.run, command, env=released, check=True)
+    casebook = PostgresCasebook(empty)
+    with pytest.raises(NotUpgraded):
+        await casebook.operations(1)
+    await casebook.install()
+    assert await casebook.operations(1) == []
     await casebook.close()
 
 

@@ -13,16 +13,37 @@ from siteswitch import escaping
 from siteswitch.cli import wording
 from siteswitch.cli.client import Controllers, NoContact
 from siteswitch.cli.connection import NotFound
-from siteswitch.cli.outcome import Failure, Json
+from siteswitch.cli.outcome import Failure, Json, note
+from siteswitch.protocol.operations import NOT_UPGRADED
 
 _POLL_S = 1
 _ANSWER_S = 8
 _PATIENCE_S = 30
 """How long to go on asking while no controller can say, which is time enough for one to be restarted."""
 _LOG_EVERY_S = 5
+_UPGRADE_S = 120
 
 
 def run(controllers: Controllers, type_: str, order: Json) -> Json:
+    """After an upgrade the nodes start in any order, so a controller may answer before it can record an order."""
+    deadline = time.monotonic() + _UPGRADE_S
+    if _came_too_early(operation := _give(controllers, type_, order)):
+        note(f"{NOT_UPGRADED} Waiting for up to {_UPGRADE_S} s.")
+    while _came_too_early(operation) and time.monotonic() < deadline:
+        try:
+            time.sleep(_POLL_S)
+        except KeyboardInterrupt:
+            break
+        operation = _give(controllers, type_, order)
+    return operation
+
+
+def _came_too_early(operation: Json) -> bool:
+    """Only an order of which no copy can have run is given again."""
+    return bool(operation["outcome"] == "refused" and operation["reason"].startswith(NOT_UPGRADED))
+
+
+def _give(controllers: Controllers, type_: str, order: Json) -> Json:
     id_ = f"{type_}-{secrets.token_hex(5)}"
     controllers.orders_sent = 0
     try:

@@ -38,7 +38,7 @@ from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import persist, repeat
 from siteswitch.scrub.scrubber import is_compared
 from siteswitch.site import Site
-from siteswitch.stores.base import StoreError
+from siteswitch.stores.base import NotUpgraded, StoreError
 from siteswitch.stores.wholeness import broken_links
 
 _RUNS_KEPT = 200
@@ -196,6 +196,10 @@ class Controller:
             run.end(await self._work(run))
         except Ended:
             del self._runs[run.operation.id]
+        except NotUpgraded:  # The order is forgotten, so that a resend is a first try.
+            run.end(Ended("refused", operations.NOT_UPGRADED, "See that they run, and give the order again."))
+            run.touch()
+            del self._runs[run.operation.id]
         else:
             if not run.claimed:
                 run.touch()
@@ -203,10 +207,12 @@ class Controller:
             run.touch()
 
     async def _work(self, run: Run) -> Ended:
-        """Raises `Ended` if the operation is another controller's."""
+        """Raises `Ended` if the operation is another controller's, and `NotUpgraded` if it cannot be recorded yet."""
         try:
             async with asyncio.timeout(_CLAIM_S):
                 await run.claim()
+        except NotUpgraded:
+            raise
         except FAULTS:
             return Ended("refused", f"{self.site}'s database does not answer.", "Run `check`.")
         carry_out = partial(perform, observer=self._observer, repairing=self._repairing)

@@ -11,6 +11,8 @@ from siteswitch.protocol.versions import Version, pack
 Outcome = Literal["done", "refused", "aborted", "needs_attention", "unknown"]
 MAX_WAIT_S = 86_400
 """The longest time that an order may allow for anything."""
+NOT_UPGRADED = "The site's auditors have yet to upgrade its database."
+"""The reason of a refusal begins with this if the order was not taken, and only needs to be given again later."""
 
 
 class Order(Struct, frozen=True, tag_field="type", tag=str.lower, kw_only=True, forbid_unknown_fields=True):

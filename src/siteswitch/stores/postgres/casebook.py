@@ -3,6 +3,7 @@
 import re
 from collections.abc import Sequence
 
+import asyncpg
 import msgspec
 
 from siteswitch.config import RowsConfig
@@ -10,6 +11,7 @@ from siteswitch.protocol.cases import Finding, FindingState
 from siteswitch.protocol.findings import UNSETTLED
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.operations import Operation
+from siteswitch.stores.base import NotSent, NotUpgraded
 from siteswitch.stores.postgres.columns import from_key
 from siteswitch.stores.postgres.database import TIMEOUT_S, Database, allowance, script
 from siteswitch.stores.postgres.rows import PostgresRows
@@ -42,9 +44,13 @@ class PostgresCasebook:
 
     async def operations(self, limit: int, *, routine: bool = True) -> list[Operation]:
         which = "" if routine else "WHERE NOT routine"
-        rows = await self._reading.fetch(
-            f"SELECT packed FROM {_SCHEMA}.operations {which} ORDER BY position DESC, started DESC LIMIT $1", limit
-        )
+        sql = f"SELECT packed FROM {_SCHEMA}.operations {which} ORDER BY position DESC, started DESC LIMIT $1"
+        try:
+            rows = await self._reading.fetch(sql, limit)
+        except NotSent as error:
+            if isinstance(error.__cause__, asyncpg.UndefinedColumnError):
+                raise NotUpgraded(f"{self._database.name}: its schema is as an earlier release left it") from error
+            raise
         # What an earlier release saved has no position in its column.
         return sorted((_decode_operation(row[0]) for row in rows), key=lambda operation: operation.rank, reverse=True)
 
