@@ -6,7 +6,7 @@
 
 **Cause.** An unchanged ETag was taken for an unchanged object.
 
-**Fix.** The headers are compared too, and such a file is named as a clash. Still open: if both put the same bytes under other headers, the bucket keeps its own, and nothing says so.
+**Fix.** The headers are compared too, and such a file is named as a clash. The same bytes under other headers were [fixed later](same-bytes-hid-other-headers.md).
 
 **Cost.** One HEAD for each changed file that is given back.
 

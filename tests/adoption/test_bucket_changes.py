@@ -11,6 +11,7 @@ import pytest
 from siteswitch import guard
 from siteswitch.adoption import command, give_back
 from siteswitch.adoption.files import Files
+from siteswitch.protocol.objects import Description
 from siteswitch.site.wiring import open_site
 from siteswitch_lab import http
 from siteswitch_lab.lab import Lab
@@ -36,6 +37,9 @@ class Old:
 
     def delete(self, name):
         self.s3.delete_object(Bucket="uploads", Key=name)
+
+    def head(self, name):
+        return self.s3.head_object(Bucket="uploads", Key=name)
 
     def get(self, name):
         try:
@@ -68,6 +72,12 @@ async def through_the_guard(app, name, *bodies):
     async with app.guard() as opened:
         for body in bodies:
             await (opened.put("media", name, body=guard.Payload(body)) if body else opened.delete("media", name))
+
+
+async def as_the_gateway(app, name, body, headers):
+    payload = guard.Payload(body)
+    async with app.guard() as opened:
+        await opened.put("media", name, data=Description(payload.digest, '"1"', 1, headers).data(), body=payload)
 
 
 async def retired(app, name):
@@ -398,6 +408,55 @@ async def test_headers_that_old_code_replaces_are_not_written_over(app, old):
     old.delete("contested")
     app.must("adopt", "--remove")
     assert old.get("contested") == b"<i>"
+
+
+async def test_the_same_bytes_under_other_headers_are_named_and_left_alone(app, old):
+    names = "put twice", "retyped twice"
+    old.put("retyped twice", b"<b>", ContentType="text/html")
+    app.must("adopt")
+    for name in (*names, "put alike"):
+        await as_the_gateway(app, name, b"<b>", {"Content-Type": "text/x-new"})
+        old.put(name, b"<b>", ContentType="text/x-old" if name in names else "text/x-new")
+    for arguments in (("--remove",), ()):
+        [problem] = app.must("adopt", *arguments, outcome="needs_attention")["problems"]
+        assert problem.startswith("2 files of media were written both") and "'put twice', 'retyped twice'" in problem
+    for name in names:
+        assert old.head(name)["ContentType"] == "text/x-old"
+        old.delete(name)
+    app.must("adopt", "--remove")
+    assert [old.head(name)["ContentType"] for name in names] == ["text/x-new"] * 2
+
+
+async def test_headers_that_the_bucket_alters_are_named_until_they_are_replaced(app, old):
+    given = {"encoded": {"Content-Disposition": "inline; filename=é"}, "spaced": {"by": "two  blanks"}, "untyped": {}}
+    for name, headers in given.items():
+        await as_the_gateway(app, name, b"text", headers)
+    for _ in range(2):
+        [problem] = app.must("adopt", "--remove", outcome="needs_attention")["problems"]
+        assert problem.startswith("2 files of media are in the bucket") and "'encoded', 'spaced'" in problem
+        # As a run leaves it that breaks off just after the upload.
+        await app.everywhere(r"DELETE FROM siteswitch.originals WHERE key = 'media\000spaced'")
+    for name in ("encoded", "spaced"):
+        old.put(name, b"text", Metadata={"by": "ada"})
+    async with app.guard() as opened:  # It follows the bucket, so the removal was not held up.
+        assert (await opened.get("media", "encoded")).original.headers["by"] == "ada"
+    await as_the_gateway(app, "spaced", b"text", {"by": "ada"})
+    app.must("adopt", "--remove")
+
+
+async def test_a_second_removal_replaces_only_headers_that_a_later_put_had_replaced(app, old):
+    names = "put first", "put last"
+    for name in names:
+        await as_the_gateway(app, name, b"<b>", {"Content-Type": "text/html"})
+    app.must("adopt", "--remove")
+    await as_the_gateway(app, "put first", b"<i>", {"Content-Type": "text/x-new"})
+    for name in names:
+        old.put(name, b"<b>", ContentType="text/x-old")
+    await as_the_gateway(app, "put last", b"<i>", {"Content-Type": "text/x-new"})
+    [problem] = app.must("adopt", "--remove", outcome="needs_attention")["problems"]
+    assert "such as 'put first'." in problem
+    assert [old.head(name)["ContentType"] for name in names] == ["text/x-old", "text/x-new"]
+    old.delete("put first")
 
 
 async def test_a_corrected_prefix_has_a_first_copy_of_its_own(app, old):

@@ -4,6 +4,7 @@ A file and its object agree when the one is copied from the other, or both are g
 then may be carried to the other. If both have, or nothing is on record, only the operator can choose.
 """
 
+import mimetypes
 from collections.abc import AsyncIterator, Collection, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -13,11 +14,12 @@ from siteswitch.adoption.job import Job, Refusal, patiently
 from siteswitch.guard.originals import Originals
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.keys import Head, Key
-from siteswitch.protocol.originals import FINISHED, GIVEN_BACK, SOURCE, Original, beacon_of
+from siteswitch.protocol.objects import recorded
+from siteswitch.protocol.originals import FINISHED, GIVEN_BACK, SOURCE, Original, beacon_of, is_original
 from siteswitch.protocol.requests import giving_up
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime.tasks import together
-from siteswitch.stores.adopted_bucket import Archived
+from siteswitch.stores.adopted_bucket import Archived, Listed, are_alike
 from siteswitch.stores.base import Bodies
 from siteswitch.stores.postgres.originals import Entry, originals_of, record_originals
 from siteswitch.stores.postgres.tables import Tables
@@ -62,6 +64,30 @@ class Files:
         """For a file with no agreement on record: a failover may have lost its copy, and replayed the replacement."""
         key = file.head.key
         return [] if file.agreed else list((await self._tables(self._job.site.name, key).lost_bodies(key)).values())
+
+    async def own_headers(self, head: Head, *, copied_too: bool = True) -> dict[str, str] | None:
+        """Only a file that came through the gateway, or is still as it was copied, has its own."""
+        for revision in await self._job.site.stores.revisions([(head.key, head.version)]):
+            if revision.body and (description := recorded(revision.data, revision.body.digest)):
+                return description.headers if copied_too or not is_original(revision.data) else None
+        return None
+
+    async def headers_to_write(self, head: Head) -> dict[str, str]:
+        if (own := await self.own_headers(head)) is not None:
+            return own
+        return {"Content-Type": mimetypes.guess_type(head.key[1])[0] or "application/octet-stream"}
+
+    async def contradicts(self, found: Original, head: Head) -> bool:
+        """Whether the gateway's client gave the file other headers. Then equal bytes do not make the two agree."""
+        given = await self.own_headers(head, copied_too=False)
+        return given is not None and not are_alike(given, found.headers)
+
+    async def has_others_headers(self, listed: Listed, file: File) -> bool:
+        """Old code has replaced the headers alone. They are the file's own if a removal broke off."""
+        if not (file.agreed_on(listed.etag) and await self.bucket.has_new_headers(listed, file.agreed)):
+            return False
+        found = await self.bucket.describe(listed.name)
+        return bool(found and not are_alike(await self.headers_to_write(file.head), found.headers))
 
     async def is_in_doubt(self, file: File, *, finished: bool) -> bool:
         """After a give-up, its object may be wanted, or have been deleted. Once the first copy has finished, the guard

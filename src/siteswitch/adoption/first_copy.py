@@ -85,9 +85,9 @@ class FirstCopy:
                     _add(sums, item.name)
                 if not (file and file.agreed_on(item.etag)):
                     due.append((item, file))
-                elif not file.changed:
+                else:
                     alike.append((item, file))
-            due += compress(alike, await each(alike, lambda one: patiently(partial(self._has_new_headers, *one)), 32))
+            due += compress(alike, await each(alike, lambda one: patiently(partial(self._needs_headers, *one)), 32))
             if due:
                 await each_by_size(due, lambda d: d[0].size, lambda d: patiently(partial(self._follow, *d)), 128)
                 await job.pace("blobs", sent)
@@ -96,11 +96,13 @@ class FirstCopy:
             job.progress(f"{self._kind}: {self._tally['objects']:,} objects listed, {self._tally['copied']:,} copied")
         return sums
 
-    async def _has_new_headers(self, item: Listed, file: File) -> bool:
-        """A date shows no change that came within its second."""
+    async def _needs_headers(self, item: Listed, file: File) -> bool:
+        """Notes any clash. A date shows no change that came within its second."""
         if self._finished and any(agreed.modified == int(item.modified) for agreed in file.agreed):
             return False
-        return await self._bucket.has_new_headers(item, file.agreed)
+        if file.changed and await self._files.has_others_headers(item, file):
+            self._troubles.note(CLASH, item.name)
+        return not file.changed and await self._bucket.has_new_headers(item, file.agreed)
 
     async def _follow(self, item: Listed, file: File | None) -> None:
         """For an object that is not the one on record."""
@@ -112,14 +114,14 @@ class FirstCopy:
         except Archived:
             self._troubles.note(ARCHIVED, item.name)
             return
-        if found and file and file.changed and not await self._is_unrecorded_copy(file, found[1]):
+        if found and file and file.changed and not await self._is_unrecorded_copy(file, *found):
             return
         if found:
             await self._files.originals.put((self._kind, item.name), *found, over=file.head.version if file else 0)
             self._tally["copied"] += 1
         self._troubles.note(_CHANGING, item.name)
 
-    async def _is_unrecorded_copy(self, file: File, payload: Payload) -> bool:
+    async def _is_unrecorded_copy(self, file: File, original: Original, payload: Payload) -> bool:
         """Release 0.3.0 copied objects with no ETag and no headers, so each is copied once more. Notes any clash.
 
         That waits until the first copy is finished, since the guard may have saved the same bytes, and a delete in the
@@ -127,7 +129,7 @@ class FirstCopy:
         """
         head = file.head
         lost, same = await self._files.lost_digests(file), bool(head.body and payload.matches(head.body))
-        if not same and payload.digest not in lost:
+        if (not same or await self._files.contradicts(original, head)) and payload.digest not in lost:
             self._troubles.note(CLASH, head.key[1])
         if not self._finished or file.agreed or lost or head.links or not same:
             return False

@@ -1,6 +1,6 @@
 """Carries what was changed through the guard back to an adopted bucket, and leaves what was changed there."""
 
-import mimetypes
+from collections.abc import Sequence
 from functools import partial
 
 from siteswitch.adoption.files import File, Files, Troubles
@@ -8,10 +8,9 @@ from siteswitch.adoption.first_copy import ARCHIVED, CLASH, GIVEN_UP
 from siteswitch.adoption.job import Job, patiently
 from siteswitch.guard.file_changes import FileChanges
 from siteswitch.protocol.keys import Head
-from siteswitch.protocol.objects import recorded
 from siteswitch.protocol.originals import Original
 from siteswitch.runtime.tasks import each
-from siteswitch.stores.adopted_bucket import Archived, Listed
+from siteswitch.stores.adopted_bucket import Archived, are_same
 from siteswitch.stores.postgres.file_notes import keys_with_work
 from siteswitch.stores.wholeness import load_body
 
@@ -19,6 +18,10 @@ _MISSING = "files of {kind} are missing, such as {names}. Run `audit`."
 _MISNAMED = (
     "files of {kind} have names that cannot be written to a bucket, such as {names}. Save them under other names, and "
     "delete them."
+)
+_ALTERED = (
+    "files of {kind} are in the bucket with headers that are not exactly their own, such as {names}. A store may "
+    "change a header's spaces or encoding. This does not hold up the removal. Replace any header that matters."
 )
 
 
@@ -28,7 +31,7 @@ class GiveBack:
         self._tally = job.buckets[files.kind] = {"objects": 0}
 
     async def run(self) -> bool:
-        """False if it has added to the job's problems."""
+        """False if it has left out a file."""
         self._troubles, self._tally["objects"] = Troubles(self._files.kind), 0
         await patiently(self._finish_changes)
         async for page in self._files.pages():
@@ -36,7 +39,7 @@ class GiveBack:
             self._tally["objects"] += sum(bool(file.head.body) for file in page)
             self._job.progress(f"{self._files.kind}: {self._tally['objects']:,} files compared with the bucket")
         self._job.problems += self._troubles.sentences()
-        return not self._troubles.counts
+        return self._troubles.counts.keys() <= {_ALTERED}
 
     async def _finish_changes(self) -> None:
         """Only Django's storage follows the note of a file that a transaction has deleted or replaced."""
@@ -54,7 +57,9 @@ class GiveBack:
             # Old code may have replaced or deleted the object, but a bucket is emptied only after its first copy.
             if not listed and file.head.body and (self._finished or self._files.may_have_been_finished(file)):
                 await self._write(file, is_listed=False)
-        elif listed and await self._has_others_headers(listed, file):
+            elif listed and file.agreed_on(listed.etag):
+                await self._name_if_altered(file.head, file.agreed)
+        elif listed and await self._files.has_others_headers(listed, file):
             self._troubles.note(CLASH, name)
         elif not listed or file.agreed_on(listed.etag):
             await self._write(file, is_listed=bool(listed))
@@ -64,19 +69,13 @@ class GiveBack:
             except Archived:
                 self._troubles.note(ARCHIVED, name)
 
-    async def _has_others_headers(self, listed: Listed, file: File) -> bool:
-        """Old code has replaced the headers alone. They are the file's own if an earlier run broke off."""
-        if not (file.agreed_on(listed.etag) and await self._bucket.has_new_headers(listed, file.agreed)):
-            return False
-        found = await self._bucket.describe(listed.name)
-        return bool(found and found.headers != await self._headers(file.head))
-
     async def _compare(self, file: File) -> None:
         """With an object that is not the one on record. Its bytes may still show that it is one of the file's own."""
         head = file.head
         found = await self._bucket.read(head.key[1])
-        if found and head.body and found[1].matches(head.body):
+        if found and head.body and found[1].matches(head.body) and not await self._files.contradicts(found[0], head):
             await self._files.agree(head.key, head.version, found[0])  # An upload would drop its access rights.
+            await self._name_if_altered(head, [found[0]])
         elif not found or found[1].digest in await self._files.lost_digests(file):
             await self._write(file, is_listed=bool(found))
         else:
@@ -91,19 +90,20 @@ class GiveBack:
         elif not (is_listed or await self._bucket.can_create(name, head.body.size)):
             self._troubles.note(_MISNAMED, name)
         elif payload := await load_body(self._job.site.stores, (head.key, head.version), head.body):
-            headers = await self._headers(file.head)
+            headers = await self._files.headers_to_write(head)
             etag = await self._bucket.write(name, payload, headers)
             stored = await self._bucket.describe(name)
             agreed = stored if stored and stored.etag == etag else Original(source, etag, headers)
             await self._files.agree(head.key, head.version, agreed)
+            await self._name_if_altered(head, [agreed])
         elif (newer := (await self._files.named([name])).get(name)) and newer.head.version > head.version:
             await self._give_back(newer)
         else:
             self._troubles.note(_MISSING, name)
 
-    async def _headers(self, head: Head) -> dict[str, str]:
-        """A file that is still as it was copied, or came through the gateway, keeps its own."""
-        for revision in await self._job.site.stores.revisions([(head.key, head.version)]):
-            if revision.body and (description := recorded(revision.data, revision.body.digest)):
-                return description.headers
-        return {"Content-Type": mimetypes.guess_type(head.key[1])[0] or "application/octet-stream"}
+    async def _name_if_altered(self, head: Head, agreed: Sequence[Original]) -> None:
+        """Every run names it while the bucket has those headers, since the run that wrote it may have broken off."""
+        own = await self._files.own_headers(head)
+        altered = [one.headers for one in agreed if own is not None and not are_same(own, one.headers)]
+        if altered and (found := await self._bucket.describe(head.key[1])) and found.headers in altered:
+            self._troubles.note(_ALTERED, head.key[1])

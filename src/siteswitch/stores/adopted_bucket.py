@@ -39,6 +39,7 @@ STORED_HEADERS = (
 )
 _ASCII = bytes(range(128))
 METADATA = "x-amz-meta-"
+_DEFAULT_TYPES = {("Content-Type", "binary/octet-stream"), ("Content-Type", "application/octet-stream")}
 _PATIENCE = aiohttp.ClientTimeout(sock_connect=3, sock_read=60)
 _ERRORS = (aiohttp.ClientError, OSError)
 
@@ -66,6 +67,20 @@ class Listed(Struct, frozen=True):
 def is_regular(name: str) -> bool:
     """Some stores take any other name, such as `a/`, `a//b` or `a/../b`, for that of another object."""
     return not _IRREGULAR.search(name)
+
+
+def are_same(ours: Mapping[str, str], theirs: Mapping[str, str]) -> bool:
+    """Compares headers. A store may give its default type to an object that was put with none."""
+    return ours.items() - _DEFAULT_TYPES == theirs.items() - _DEFAULT_TYPES
+
+
+def are_alike(ours: Mapping[str, str], theirs: Mapping[str, str]) -> bool:
+    """Whether headers differ only as a write may make them: in their spaces, and in percent-encoding."""
+
+    def plain(headers: Mapping[str, str]) -> dict[str, str]:
+        return {name: quote(" ".join(value.split()), _ASCII) for name, value in headers.items()}
+
+    return are_same(plain(ours), plain(theirs))
 
 
 class ExactBucket:
