@@ -7,10 +7,13 @@ import select
 import socket
 import struct
 import time
+from collections.abc import Mapping
 
 from siteswitch.guard import Unavailable
 
 _LONG_WAIT_S = 5.0
+_ONE_WINDOW_BYTES = 16 << 10
+"""A body of this size arrives whole in a socket that nobody reads."""
 _LAST_DATA_MS = struct.Struct("52xI")
 """`tcpi_last_data_recv`, in Linux's `struct tcp_info`."""
 
@@ -28,6 +31,11 @@ def waited_s(client: socket.socket) -> float:
         return 0
     [milliseconds] = _LAST_DATA_MS.unpack(client.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_MS.size))
     return float(milliseconds) / 1000
+
+
+def hides_its_wait(environ: Mapping[str, str]) -> bool:
+    """The rest of a large body arrives once gunicorn has read the headers, and `waited_s` then counts from there."""
+    return "HTTP_TRANSFER_ENCODING" in environ or int(environ.get("CONTENT_LENGTH") or 0) > _ONE_WINDOW_BYTES
 
 
 class Backlog:

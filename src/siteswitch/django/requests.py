@@ -16,7 +16,7 @@ from django.conf import settings
 from django.db import InterfaceError, OperationalError, connections, transaction
 from django.http import HttpRequest
 
-from siteswitch.django.clients import expect_client, waited_s
+from siteswitch.django.clients import expect_client, hides_its_wait, waited_s
 from siteswitch.django.outcome import Outcome
 from siteswitch.django.postgresql.holding import HoldingWrapper
 from siteswitch.guard import GuardError, Key, OutcomeUnknown, SyncGuard, Unavailable
@@ -31,8 +31,10 @@ class RequestTransaction:
     def __init__(self, request: HttpRequest, outcome: Outcome, guard: SyncGuard) -> None:
         self._guard = guard
         self.client = request.META.get("gunicorn.socket")
-        # A hang-up in the queue is hidden behind a large body until that is read, so the wait counts too.
-        self._began = time.monotonic() - (waited_s(self.client) if self.client else 0)
+        self._grace_ends = 0.0
+        """The wait in the queue counts too, so a request whose age is not known has no grace."""
+        if self.client and not hides_its_wait(request.META):
+            self._grace_ends = time.monotonic() - waited_s(self.client) + _GRACE_S
         self.outcome, self.is_safe = outcome, request.method in _SAFE_METHODS
         self.raised: GuardError | None = None
         """An error of the guard that the view, or a middleware, did not catch."""
@@ -61,7 +63,7 @@ class RequestTransaction:
 
     def expect_awaited(self) -> None:
         """Before a write, which may have waited long for a lock. A request that has taken effect is never cut short."""
-        if self.client and self.is_open and not self.outcome.took_effect and time.monotonic() > self._began + _GRACE_S:
+        if self.client and self.is_open and not self.outcome.took_effect and time.monotonic() > self._grace_ends:
             expect_client(self.client)
 
     def run_view(self, view: Callable[[], Any], exempt: set[str]) -> Any:
