@@ -1,5 +1,6 @@
 """boto3 and rclone, behind `siteswitch gateway`. West's uses TLS, over which boto3 sends its bodies in chunks."""
 
+import asyncio
 import base64
 import contextlib
 import gzip
@@ -21,10 +22,16 @@ from urllib.parse import parse_qsl, urlsplit
 import boto3
 import pytest
 from adoption.s3_histories import CONDITIONAL, PLAIN, UNKNOWN, Call, has_an_order
+from aiohttp.test_utils import RawTestServer
 from botocore import auth, awsrequest, credentials
 from botocore.config import Config
 from botocore.exceptions import ClientError, IncompleteReadError, ResponseStreamingError
 
+from siteswitch.gateway import process
+from siteswitch.gateway.s3.operations import Operations
+from siteswitch.gateway.s3.service import Service
+from siteswitch.gateway.s3.signatures import Signatures
+from siteswitch.guard import OutcomeUnknown, load_config, writes
 from siteswitch.payload import Payload
 from siteswitch.protocol.objects import BLOCK_BYTES, Description
 from siteswitch_lab import configs, gateways
@@ -325,6 +332,49 @@ def test_a_resent_copy_tells_of_the_bytes_that_it_stored(app, media):
     assert (copy(3), media.read("moved to")) == (first, b"first")
 
 
+async def held(gate, work):
+    """Starts the work, and returns its task once it waits at the gate."""
+    task = asyncio.create_task(work)
+    while not gate.n_waiting:
+        assert not (await asyncio.wait([task], timeout=0.01))[0], task.result()
+    return task
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/refused-copy-takes-effect.md")
+async def test_a_copy_whose_resend_another_gateway_refused_has_no_effect(app, media, monkeypatch):
+    """The first try is at a gateway in this process. A busy site may refuse it, so there are several rounds."""
+    config, store, gates = load_config(app.path_of("east")), Operations._store, []
+
+    async def store_late(*arguments):
+        if gates:
+            await gates.pop().wait()
+        return await store(*arguments)
+
+    async def copy(gateway, name, attempt):
+        url, headers = f"{gateway}/media/{name}", {"x-amz-copy-source": "media/fleeting"}
+        headers |= {"amz-sdk-invocation-id": name, "amz-sdk-request": f"attempt={attempt}; max=5"}
+        headers, _ = sign(app.lab, "PUT", url, "UNSIGNED-PAYLOAD", headers)
+        return (await asyncio.to_thread(send, app.lab, "PUT", url, headers))[1]
+
+    monkeypatch.setattr(Operations, "_store", store_late)
+    async with (
+        process._guarding(config, "east") as (site, _, opened),
+        RawTestServer(Service(Operations(site, opened), Signatures(config)).answer) as slow,
+    ):
+        for name in (f"refused-copy-{n}" for n in range(10)):
+            await asyncio.to_thread(media.put_object, "fleeting", Body=b"fleeting")
+            gates.append(gate := asyncio.Barrier(2))
+            first = await held(gate, copy(f"http://{slow.host}:{slow.port}", name, 1))
+            await asyncio.to_thread(media.delete_object, "fleeting")
+            answer = await copy(media.url, name, 2)
+            await asyncio.gather(gate.wait(), first)
+            if b"NoSuchKey" in answer and not await asyncio.to_thread(code_of, media.read, name):
+                break
+        else:
+            return
+    pytest.fail("The copy took effect after its client was told NoSuchKey.")
+
+
 def test_a_resent_completion_is_answered_by_a_gateway_that_never_had_the_upload(app, media):
     upload = begin_upload(media, "completed", [b"completed"])
     first = media.complete_multipart_upload("completed", **upload)
@@ -401,6 +451,43 @@ async def test_a_put_is_dated_no_earlier_than_a_file_from_a_fast_clock(app, medi
     media.put_object("ahead", Body=b"later")
     assert media.head_object("ahead")["LastModified"].timestamp() >= ahead
     assert media.read("ahead") == b"later"
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/racing-puts-turn-the-date-back.md")
+async def test_a_put_is_dated_no_earlier_than_one_from_a_fast_clock_that_commits_beside_it(app, media, monkeypatch):
+    """Both look at the key before either commits. A busy site may have one try again, so there are several rounds."""
+    look, gates = writes.expect_no_later_date, []
+
+    async def look_and_wait(*arguments):
+        await look(*arguments)
+        if gates:
+            await gates.pop().wait()
+
+    async def put(opened, name, ahead_s):
+        async def attempt():
+            with contextlib.suppress(OutcomeUnknown):
+                return await opened.put("media", name, data=data, body=body, dated=True)
+
+        body = Payload(b"%d" % ahead_s)
+        data = Description(body.digest, f'"{ahead_s}"', int(time.time()) + ahead_s).data()
+        await app.until(attempt)
+
+    async def dates_served(name):
+        puts, dates = [], []
+        async with app.guard("east") as fast, app.guard("east") as true:
+            for opened, ahead_s in ((fast, 3600), (true, 0)):
+                gates.append(gate := asyncio.Barrier(2))
+                puts.append((gate, await held(gate, put(opened, name, ahead_s))))
+            for gate, task in puts:
+                await asyncio.gather(gate.wait(), task)
+                dates.append((await asyncio.to_thread(media.head_object, name))["LastModified"])
+        return dates
+
+    monkeypatch.setattr(writes, "expect_no_later_date", look_and_wait)
+    for n in range(10):
+        first, second = await dates_served(f"skewed-{n}")
+        if second < first:
+            pytest.fail(f"The date went back from {first} to {second}.")
 
 
 def test_a_put_that_waited_for_the_store_gets_no_older_date(app, media):
@@ -653,3 +740,11 @@ def test_a_file_goes_back_to_the_old_bucket_with_its_headers(app, media):
     app.must("adopt", "--remove")
     found = in_store(app.lab, "east", "uploads").head_object("returned")
     assert (found["ContentType"], found["Metadata"]) == ("text/x-returned", {"by": "ada"})
+
+
+def test_a_removal_names_each_file_whose_headers_the_old_bucket_does_not_get(app, media):
+    media.put_object("retyped", Body=b"same", ContentType="text/x-new")
+    in_store(app.lab, "east", "uploads").put_object("retyped", Body=b"same", ContentType="text/x-old")
+    media.put_object("spaced", Body=b"spaced", Metadata={"by": "two  blanks"})
+    problems = " ".join(app.must("adopt", "--remove", outcome="needs_attention")["problems"])
+    assert "such as 'retyped'. Both are left" in problems and "such as 'spaced'. A store may" in problems
