@@ -11,6 +11,6 @@ It also missed the delete of an order with its lines, and then marked the order 
 
 A second check showed that this withheld rows which were inserted again with the same values, as code that saves a list does. Such a row now stays: `test_a_row_that_it_inserted_again_unchanged_stays`.
 
-**Cost.** A `DELETE` notes each row twice until its commit, which we have not timed. A large delete of which one row has changed leaves a conflict for every row. Revisions that earlier releases wrote have no such mark. A key that an `UPDATE` vacates, and that the same transaction uses again, still counts as edited.
+**Cost.** A `DELETE` notes each row twice until its commit, which we have not timed. A large delete of which one row has changed leaves a conflict for every row. Revisions that earlier releases wrote have no such mark. A key that an `UPDATE` vacates, and that the same transaction uses again, was [covered later](missed-update-reuses-a-key.md).
 
 **Test.** `test_a_row_that_a_missed_transaction_deleted_and_inserted_again_is_withheld` and the test after it, in tests/adoption/test_losses.py.

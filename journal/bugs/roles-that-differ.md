@@ -6,7 +6,7 @@
 
 **Cause.** Only each table's own policies and grants were compared.
 
-**Fix.** A site's layout lists each role's `SUPERUSER`, `BYPASSRLS` and memberships, and a role that both sites have must have the same. Of PostgreSQL's own roles only `pg_read_all_data` and `pg_write_all_data` count. The harness's role is left out, since each site may grant it its rights in another way. So are `LOGIN` and passwords, and a role that only one site has: a table's grant to it is compared already.
+**Fix.** A site's layout lists each role's `SUPERUSER`, `BYPASSRLS` and memberships, and a role that both sites have must have the same. Of PostgreSQL's own roles only `pg_read_all_data` and `pg_write_all_data` count. The harness's role is left out, since each site may grant it its rights in another way. So are `LOGIN` and passwords, and a role that only one site has: a table's grant to it is compared already. A [later fix](role-cannot-log-in.md) changed which roles count, and took in `LOGIN`.
 
 **Cost.** One more query for each layout. Sites whose roles differ must be made alike before their next switch. A failover is never refused for it.
 

@@ -27,6 +27,7 @@ SCHEMA = f"""
     ALTER TABLE app_users ENABLE ROW LEVEL SECURITY; CREATE POLICY clerks ON app_users TO clerk USING (true);
     CREATE FUNCTION enough() RETURNS int RETURN 5;
     CREATE TABLE app_posts (id int PRIMARY KEY)"""
+ON_DATABASE = f"ON DATABASE {configs.DATABASE}"
 OURS = "::regnamespace::text LIKE 'siteswitch%'"
 FOR_ANYONE = {"challenge", "hand_over", "began_in_time", "vet_commit", "note_changes", "head_version", "capture"}
 FOR_ANYONE |= {"prepare_round", "queue_first", "has_tried", "expect_no_row_locks", "note_drafted_tables"}
@@ -245,6 +246,62 @@ async def test_no_switch_goes_to_a_site_where_a_role_has_other_rights(app, chang
         app.switch()
     finally:
         await app.everywhere(undoing)
+
+
+async def test_a_role_counts_only_if_it_can_reach_an_adopted_table(app):
+    await app.everywhere("CREATE ROLE auditors; CREATE USER outsider")
+    await app.sql(app.standby, "GRANT auditors TO outsider; ALTER ROLE outsider NOLOGIN")
+    ways = {
+        "VIEW way": "AS TABLE app_posts",
+        "FUNCTION way()": "RETURNS bigint SECURITY DEFINER LANGUAGE sql AS 'SELECT count(*) FROM app_posts'",
+    }
+    try:
+        app.switch()
+        for way, definition in ways.items():
+            await app.everywhere(f"CREATE {way} {definition}; GRANT ALL ON {way.removeprefix('VIEW')} TO auditors")
+            assert "The role outsider" in app.must_refuse("switch", "--to", app.standby)
+            await app.everywhere(f"DROP {way}")
+    finally:
+        await app.everywhere("DROP ROLE outsider")
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "ALTER ROLE seller NOLOGIN",
+        "ALTER ROLE seller CONNECTION LIMIT 0",
+        "ALTER ROLE seller VALID UNTIL '2001-01-01'",
+        f"GRANT CONNECT {ON_DATABASE} TO {HARNESS}; REVOKE CONNECT {ON_DATABASE} FROM PUBLIC",
+        "DROP ROLE seller",
+    ],
+)
+async def test_no_switch_goes_to_a_site_where_the_application_cannot_log_in(app, change):
+    await app.everywhere("CREATE USER seller PASSWORD 'secret' IN ROLE clerk")
+    await app.sql(app.standby, change)
+    try:
+        assert f"seller cannot log in at {app.standby}" in app.must_refuse("switch", "--to", app.standby, "--dry-run")
+    finally:
+        await app.everywhere(f"DROP ROLE IF EXISTS seller; GRANT CONNECT {ON_DATABASE} TO PUBLIC")
+
+
+async def test_a_switch_may_leave_a_site_that_bars_a_role_and_each_site_may_name_its_own(app):
+    for site in SITES:
+        await app.sql(site, f"CREATE USER seller_{site} IN ROLE clerk")
+    await app.sql(app.writer, "ALTER ROLE clerk NOLOGIN")
+    try:
+        app.switch()
+        assert "clerk cannot log in" in app.must_refuse("switch", "--to", app.standby)
+    finally:
+        await app.everywhere("DROP ROLE IF EXISTS seller_east, seller_west; ALTER ROLE clerk LOGIN")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/role-cannot-log-in.md")
+async def test_no_switch_goes_to_a_site_where_the_application_has_another_password(app):
+    await app.sql(app.standby, "ALTER ROLE shop PASSWORD 'another'")
+    result = app.lab.run("switch", "--to", app.standby, "--dry-run")[1]
+    await app.sql(app.standby, "ALTER ROLE shop PASSWORD 'secret'")
+    if "shop cannot log in" not in str(result):
+        pytest.fail("Nothing names the role.")
 
 
 async def test_a_subscription_does_not_write_past_the_fence(app):

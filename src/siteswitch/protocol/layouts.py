@@ -63,6 +63,17 @@ class Adopted(Struct, frozen=True):
         return self.enforced and self.whole and self.copied
 
 
+class Role(Struct, frozen=True):
+    rights: list[str]
+    """Its attributes and memberships."""
+    reaches_tables: bool
+    """It has a right on an adopted table, or on a view or function that may lead to one."""
+    writes: bool
+    """A grant lets it change an adopted table, and it is no superuser."""
+    barred: str
+    """Why it cannot log in, if the catalog shows that."""
+
+
 class Layout(Struct):
     tables: dict[str, Table]
     adopted: dict[str, Adopted]
@@ -79,8 +90,8 @@ class Layout(Struct):
     """What holds data and is no table: materialized views, sequences that no column owns, and `pg_largeobject`."""
     unprotected: list[str] = field(default_factory=list)
     """Those, and the tables that are not adopted."""
-    roles: dict[str, list[str]] = field(default_factory=dict)
-    """Each role's attributes and memberships."""
+    roles: dict[str, Role] = field(default_factory=dict)
+    """Releases up to 0.6.0 list none."""
 
     @property
     def protected(self) -> set[str]:
@@ -128,12 +139,25 @@ def differences(name: str, layouts: Mapping[str, Layout]) -> Iterator[str]:
         yield f"{name} differs between the sites: {'; '.join(only)}. Run the same migrations at both."
 
 
-def _role_differences(layouts: Mapping[str, Layout]) -> Iterator[str]:
-    """A role that only one site has is that site's own, so no client takes it across a move."""
-    for (site, here), (_, there) in permutations(layouts.items(), 2):
-        for role in sorted(here.roles.keys() & there.roles.keys()):
-            if more := sorted(set(here.roles[role]).difference(there.roles[role])):
-                yield f"The role {role} has {', '.join(more)} only at {site}. Give it the same rights at both sites."
+def _role_differences(layouts: Mapping[str, Layout], leaving: str) -> Iterator[str]:
+    """Of the roles that can reach an adopted table at either site. One that `leaving` bars is no reason to stay."""
+    for (site, here), (other, there) in permutations(layouts.items(), 2):
+        for name, role in sorted(here.roles.items()):
+            twin = there.roles.get(name, role)
+            if not (there.roles and (role.reaches_tables or twin.reaches_tables)):
+                continue
+            if more := sorted(set(role.rights).difference(twin.rights)):
+                yield f"The role {name} has {', '.join(more)} only at {site}. Give it the same rights at both sites."
+            if other != leaving and not role.barred and (why := _barred(name, role, there.roles)):
+                yield f"The role {name} cannot log in at {other}: {why}. Let it log in at both sites, or at neither."
+
+
+def _barred(name: str, role: Role, there: Mapping[str, Role]) -> str:
+    """A role that only one site has is that site's own. But if it writes, some role must take its place there."""
+    if name in there:
+        return there[name].barred
+    replaced = any(one.writes and not one.barred and set(role.rights) <= set(one.rights) for one in there.values())
+    return "it does not exist, and no other user has its rights" if role.writes and not replaced else ""
 
 
 def left_behind(layouts: Collection[Layout], patterns: Collection[str]) -> Iterator[str]:
@@ -171,7 +195,7 @@ def divergences(layouts: Mapping[str, Layout], patterns: Sequence[str], leaving:
     protected = set().union(*(layout.protected for layout in layouts.values()))
     released = set().union(*(layout.released for layout in layouts.values()))
     found += [problem for name in sorted(protected) for problem in differences(name, layouts)]
-    found += _role_differences(layouts) if protected else ()
+    found += _role_differences(layouts, leaving) if protected else ()
     for site, layout in layouts.items():
         moved = layout.moved()
         found += [f"At {site}, {name} was dropped or renamed. Run `adopt --remove {name}`." for name in moved]

@@ -15,7 +15,7 @@ from msgspec import Struct
 from siteswitch.config import RowsConfig
 from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Key
-from siteswitch.protocol.layouts import Adopted, Layout, Table
+from siteswitch.protocol.layouts import Adopted, Layout, Role, Table
 from siteswitch.protocol.transactions import TABLE, table_of
 from siteswitch.protocol.versions import NEWER_THAN_ANY, Version
 from siteswitch.runtime.batcher import batches
@@ -382,7 +382,7 @@ class Tables:
             layout.released, layout.unwatched = set(map(table_of, released)), set(map(table_of, unwatched))
             layout.changed = set(map(table_of, await self.changed()))
             layout.uncopied, layout.unprotected = await self.unprotected(tables_too=False), await self.unprotected()
-            layout.roles = {row[0]: row[1] for row in await self.database.fetch(_script("roles"))}
+            layout.roles = {name: Role(*rest) for name, *rest in await self.database.fetch(_script("roles"))}
         return layout
 
     async def changed(self) -> dict[str, bool]:

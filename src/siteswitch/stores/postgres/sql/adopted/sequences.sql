@@ -22,10 +22,15 @@ BEGIN
     RETURN result;
 END $$;
 
--- The highest number that it has handed out, or been set past.
+-- The highest number that it has handed out, or been set past. Unlike `pg_sequence_last_value`, this does not take the
+-- lock by which a commit finds the sequences that its transaction has used.
 CREATE FUNCTION last_number(sequence regclass) RETURNS bigint LANGUAGE plpgsql AS $$
+DECLARE
+    result bigint;
 BEGIN
-    RETURN coalesce(pg_sequence_last_value(sequence), greatest(next_number(sequence) - 1, -9223372036854775808));
+    EXECUTE format('SELECT greatest(last_value::numeric - (NOT is_called)::integer, -9223372036854775808) FROM %s', sequence)
+    INTO result;
+    RETURN result;
 END $$;
 
 CREATE FUNCTION highest_drawn(of regclass) RETURNS bigint LANGUAGE plpgsql AS $$
@@ -48,11 +53,12 @@ EXCEPTION WHEN object_not_in_prerequisite_state THEN  -- `setval(..., false)` le
     RETURN ahead > 1 AND pg_sequence_last_value(sequence) IS NULL;
 END $$;
 
+-- DISCARD SEQUENCES makes a session forget its `currval`, so at the writer the sequence's lock is reason enough.
 CREATE FUNCTION may_have_set(sequence regclass) RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
     RETURN pg_sequence_last_value(sequence) IS NULL OR currval(sequence) IS NOT NULL;
 EXCEPTION WHEN object_not_in_prerequisite_state THEN
-    RETURN false;
+    RETURN EXISTS (SELECT FROM fence WHERE writable);
 END $$;
 
 -- With its own rights, or after SET ROLE.
