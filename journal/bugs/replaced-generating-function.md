@@ -8,9 +8,9 @@
 
 **Fix.** A revision carries a digest of each generated value that depends on code or settings. The standby's UPDATE leaves out the unchanged columns that such a value is made from, so it keeps an older value as the writer did, and names them only if the digests then differ. A row that still differs is listed as not fitting, so `adopt` and `audit` name it and a switch is refused. The writer accepts an older value if its head has that digest.
 
-**What is left.** PostgreSQL takes no value for such a column, so a row that differs is named but still served. Nothing compares a value that no revision has a digest of: that of a row last written before this fix, or before its column was added.
+**What is left.** PostgreSQL takes no value for such a column, so a row that differs is named but still served. A value that no revision has a digest of was [covered later](generated-values-without-digests.md).
 
-A second check found that the standby's second UPDATE named every source, and so computed a row's other generated values anew. It now names only the sources of those that differ. Still open: a row stays listed after `SET EXPRESSION` has made its values equal, and a lapsed CHECK stops `adopt`.
+A second check found that the standby's second UPDATE named every source, and so computed a row's other generated values anew. It now names only the sources of those that differ.
 
 **Cost.** About 70 bytes in each such revision, and one more read of the rows at the commit and three at the standby. That was not timed.
 

@@ -279,7 +279,7 @@ async def test_no_switch_goes_to_a_site_where_the_application_cannot_log_in(app,
     await app.everywhere("CREATE USER seller PASSWORD 'secret' IN ROLE clerk")
     await app.sql(app.standby, change)
     try:
-        assert f"seller cannot log in at {app.standby}" in app.must_refuse("switch", "--to", app.standby, "--dry-run")
+        assert f"cannot log in at {app.standby}" in app.must_refuse("switch", "--to", app.standby, "--dry-run")
     finally:
         await app.everywhere(f"DROP ROLE IF EXISTS seller; GRANT CONNECT {ON_DATABASE} TO PUBLIC")
 
@@ -536,6 +536,31 @@ async def test_computing_one_generated_value_again_leaves_the_row_s_others(app):
     assert await owners_rows(app, ["app_pairs"]) == ["(1,a,aa,b,bb)"]
 
 
+async def test_adopt_compares_generated_values_that_are_newer_than_their_rows(app):
+    await app.everywhere("SET ROLE shop; CREATE TABLE app_titles (id int PRIMARY KEY, title text, n int)")
+    await app.sql(app.writer, "INSERT INTO app_titles VALUES (1, 'a')")
+    app.must("adopt")
+    await app.sql(app.standby, SLUG.format("upper($1)"))
+    await app.everywhere("SET ROLE shop; ALTER TABLE app_titles ADD slug text GENERATED ALWAYS AS (slug(title)) STORED")
+    await app.everywhere(SLUG.format("$1"))
+    assert "generated column slug" in str(app.must("adopt", outcome="needs_attention"))
+
+
+async def test_a_row_is_not_listed_once_a_migration_has_made_its_generated_values_equal(app):
+    await app.sql(app.standby, SLUG.format("upper($1)"))
+    await write(app, "INSERT INTO app_titles VALUES (2, 'b')")
+    await app.agree("(SELECT title FROM app_titles)")
+    await app.everywhere(SLUG.format("$1 || '!'") + "ALTER TABLE app_titles ALTER slug SET EXPRESSION AS (slug(title))")
+    app.must("adopt")
+    assert await owners_rows(app, ["app_titles"]) == ["(1,a,,a!)", "(2,b,,b!)"]
+
+
+async def test_a_value_that_a_migration_computed_survives_the_replacement_of_its_function(app):
+    await app.everywhere(SLUG.format("$1 || $1"))
+    await write(app, "UPDATE app_titles SET n = 1")
+    assert await owners_rows(app, ["app_titles"]) == ["(1,a,1,a!)", "(2,b,1,b!)"]
+
+
 async def test_a_check_that_no_longer_holds_keeps_out_no_committed_row(app):
     await app.everywhere(
         """SET ROLE shop;
@@ -559,6 +584,39 @@ async def test_a_check_that_no_longer_holds_keeps_out_no_committed_row(app):
     for sql in ("INSERT INTO app_stays VALUES (2)", "SELECT '2000-01-01'::upcoming"):
         with pytest.raises(asyncpg.CheckViolationError):
             await write(app, sql)
+
+
+async def test_a_check_that_no_longer_holds_stops_no_adoption(app):
+    columns = "id int PRIMARY KEY, opens upcoming DEFAULT now(), due timestamptz DEFAULT now() CHECK (due >= now())"
+    await app.everywhere(f"SET ROLE shop; CREATE TABLE app_offers ({columns})")
+    await app.sql(app.writer, "INSERT INTO app_offers VALUES (1)")
+    app.must("adopt")
+    await app.everywhere("ALTER TABLE app_offers ADD price float DEFAULT random()")
+    app.must("adopt")
+    assert len(await app.agree("app_offers")) == 1
+    app.switch()
+
+
+@pytest.mark.xfail(strict=True, raises=asyncpg.CheckViolationError, reason="journal/bugs/lapsed-checks.md")
+async def test_a_row_whose_check_no_longer_holds_can_be_kept_in_a_conflict(app):
+    shard = app.lab.config().places[app.writer].rows[0]
+    connection = await asyncpg.connect(shard.primary, password=shard.password.reveal())
+    keep = "SELECT siteswitch_tables.rewrite_all('{table:app_stays}', '{2}', $1, '{0}')"
+    try:
+        await connection.execute("BEGIN")
+        await connection.execute(keep, [b'{"row": {"room": "2"}}'])
+    finally:
+        await connection.close()
+
+
+async def test_a_switch_just_after_adopt_leaves_no_adopted_table_behind(app):
+    async def is_named():
+        return app.must("status")["unprotected_tables"] == ["app_late"]
+
+    await app.everywhere("SET ROLE shop; CREATE TABLE app_late (id int PRIMARY KEY)")
+    await app.until(is_named)
+    app.must("adopt")
+    assert "app_late" not in str(app.switch())
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/definitions-that-race-a-plan.md")

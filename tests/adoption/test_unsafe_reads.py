@@ -42,6 +42,8 @@ STATEMENTS = {
     "IF FOUND THEN RAISE SQLSTATE '55000'; END IF; END$$",
 }
 WAYS += tuple(f"{whose} {name}" for whose in ("gateway's", "job's") for name in STATEMENTS)
+WAYS += ("own connection",)
+UNCHECKED = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/bare-query-is-unsafe.md")
 
 
 def _query(connection, sql, title):
@@ -134,6 +136,7 @@ def shown(app, django_site):
             job("Page.objects.create(title=title)"),
             *(partial(_count, proxied(), sql) for sql in STATEMENTS.values()),
             *(job(f"count({sql!r}.format(title))") for sql in STATEMENTS.values()),
+            partial(_query, direct(), LOOK),
         ]
         with guard.transaction(payer := direct()):
             payer.execute(PAY, ["safe"])
@@ -145,6 +148,7 @@ def shown(app, django_site):
     return found
 
 
-@pytest.mark.parametrize("way", WAYS)
+@pytest.mark.parametrize("way", [*WAYS[:-1], pytest.param(WAYS[-1], marks=UNCHECKED)])
 def test_a_commit_that_no_other_place_has_heard_of_is_not_shown(shown, way):
-    assert not shown[way]
+    if shown[way]:
+        pytest.fail("It shows the row.")

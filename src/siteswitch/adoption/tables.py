@@ -188,14 +188,18 @@ async def _copy(job: Job, kind: str, *, rekeyed: bool) -> None:
         if busy:
             raise Unreachable(f"the application keeps {busy:,} rows of {table_of(kind)} locked")
 
-    after = None
-    while rekeyed:  # First, so that the standby's rows under the old names give up their unique values.
-        after, missing = await patiently(partial(job.here.page, "missing_page", kind, after, _PAGE))
-        if after is None:
-            break
-        for chunk in batches(missing, _PAGE // _CHUNKS):
-            await patiently(partial(carry, chunk, "take_absent"))
-        job.progress(f"{table_of(kind)}: {tally['copied']:,} names under its old key deleted")
+    async def carry_all(paging: str, taking: str, done: str) -> None:
+        after = None
+        while True:
+            after, names = await patiently(partial(job.here.page, paging, kind, after, _PAGE))
+            if after is None:
+                return
+            for chunk in batches(names, _PAGE // _CHUNKS):
+                await patiently(partial(carry, chunk, taking))
+            job.progress(f"{table_of(kind)}: {tally['copied']:,} {done}")
+
+    if rekeyed:  # First, so that the standby's rows under the old names give up their unique values.
+        await carry_all("missing_page", "take_absent", "names under its old key deleted")
 
     served = all([(await patiently(tables.adopted))[kind].whole for tables in job.sites.values()])
     send = carry if served else copy
@@ -212,6 +216,8 @@ async def _copy(job: Job, kind: str, *, rekeyed: bool) -> None:
             sent.append(job.site.journal.tip.last)
         tally["rows"] += rows
         job.progress(f"{table_of(kind)}: {tally['rows']:,} rows read, {tally['copied']:,} copied")
+    if served:
+        await carry_all("undigested_page", "take_rows", "rows copied")
 
 
 async def _audit(job: Job, kind: str, *, spare: bool) -> bool:

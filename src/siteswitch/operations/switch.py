@@ -67,6 +67,10 @@ async def _check(run: Run, order: operations.Switch, observer: Observer) -> Ende
         operation.write_pause_seconds = 0
         return await _as_the_first(run, observer) or Ended("done", f"{site.name} already writes.")
     warnings = await trial.before_switch(run, state, observer.survey)
+    if operation.unprotected_tables and (tables := site.stores.tables()):
+        # The survey's list may be from before an `adopt`. The check has shown that both sites protect the same tables.
+        protected = (await tables.layout()).protected
+        operation.unprotected_tables = [name for name in operation.unprotected_tables if name not in protected]
     if order.dry_run:
         predicted = await _predict_pause(run, order, observer)
         return Ended(predicted.outcome, predicted.happened + warnings, predicted.next_step)

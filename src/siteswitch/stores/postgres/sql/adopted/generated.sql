@@ -36,6 +36,21 @@ BEGIN
     END IF;
 END $$;
 
+-- At the writer, those of these rows that have a generated value of which their heads carry no digest, as after a migration
+-- has computed it. A row that is listed as not fitting is left out, since its value here is not the committed one.
+CREATE FUNCTION undigested(of_kind text, names text[]) RETURNS SETOF text LANGUAGE plpgsql AS $$
+BEGIN
+    IF EXISTS (SELECT FROM computed_columns(relation_of(of_kind))) THEN
+        names := ARRAY(SELECT n FROM unnest(names) n
+                       WHERE NOT EXISTS (SELECT FROM unplaced u WHERE (u.kind, u.name) = (of_kind, n) OFFSET 0));
+        RETURN QUERY
+        WITH noted (digests) AS MATERIALIZED (
+            SELECT jsonb_object_agg(name, carried->'siteswitch.computed')
+            FROM unnest(names, head_settings(of_kind, names)) r (name, carried))
+        SELECT c.name FROM noted, computed(relation_of(of_kind), names) c WHERE (noted.digests->c.name @> c.digests) IS NOT TRUE;
+    END IF;
+END $$;
+
 -- A generated value is computed again only if an UPDATE names a column that it is made from, so the writer's may be from
 -- before its function was replaced. The unchanged ones are named only where the row's value turns out not to be the writer's.
 CREATE FUNCTION put_computed_rows(of regclass, names text[], images jsonb[], settings jsonb[]) RETURNS void

@@ -55,14 +55,14 @@ RETURN set_config('siteswitch.settings', jsonb_build_object(
 -- SQL for what would keep row `t` from being made again out of `s.image`. Null if nothing could.
 -- XML and the names of catalog objects are the types whose own text may not read back.
 -- A generated value passes as it is if the image has its digest.
-CREATE FUNCTION flaw_sql(of regclass) RETURNS text LANGUAGE plpgsql STABLE AS $$
+CREATE FUNCTION flaw_sql(of regclass, checked boolean DEFAULT true) RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN (SELECT 'CASE ' || string_agg(format('WHEN %s THEN %L', test, flaw), ' ') || ' END' FROM (
         SELECT format('NOT pg_input_is_valid(s.image->>%L, %L)', attname, format_type(atttypid, -1)),
                format('the text of its column %s does not read back as a value', attname)
         FROM pg_attribute WHERE attrelid = of AND attnum > 0 AND attgenerated = '' AND EXISTS (
             SELECT FROM types_in(atttypid) part
-            WHERE part = ANY ('{xml,regproc,regoper}'::regtype[]::oid[]) OR part >= 16384 AND EXISTS (
+            WHERE part = ANY ('{xml,regproc,regoper}'::regtype[]::oid[]) OR checked AND part >= 16384 AND EXISTS (
                 SELECT FROM pg_constraint WHERE contypid = part AND depends_on_settings(conbin) OFFSET 0))
         UNION ALL
         SELECT format('convert_to(concat(t.%I), ''UTF8'') <> convert_to(concat((%s)::%s), ''UTF8'')
@@ -73,7 +73,7 @@ BEGIN
         UNION ALL
         -- The application's own function may look at other rows, and so answer otherwise once this one is there.
         -- Such a check gets the likeliest settings untried, and so does one on the whole row.
-        SELECT CASE WHEN conbin::text ~ 'funcid \d{5}|:varattno [0-]' THEN 'false'
+        SELECT CASE WHEN NOT checked OR conbin::text ~ 'funcid \d{5}|:varattno [0-]' THEN 'false'
                ELSE format('NOT (%s)', pg_get_expr(conbin, of)) END,
                format('it would fail the check %s', conname)
         FROM pg_constraint WHERE conrelid = of AND contype = 'c' AND conenforced AND depends_on_settings(conbin)
@@ -81,10 +81,12 @@ BEGIN
 END $$;
 
 -- By name, the settings for those of these rows that need any. Refuses a row that none reproduce.
--- As a last resort, a generated value may be the one that the row's head has, which the other site can keep.
-CREATE FUNCTION settings_for(of regclass, names text[]) RETURNS jsonb LANGUAGE plpgsql AS $$
+-- As a last resort, a generated value may be the one that the row's head has, which the other site can keep. If that site
+-- has `held` the rows all along, it may be any, and that site compares it with its own.
+CREATE FUNCTION settings_for(of regclass, names text[], checked boolean DEFAULT true, held boolean DEFAULT false)
+RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
-    flaw text := flaw_sql(of);
+    flaw text := flaw_sql(of, checked);
     settings jsonb;
     result jsonb := '{}';
     flaws text[];
@@ -101,8 +103,10 @@ BEGIN
         WHERE NOT pass OR digests IS NOT NULL ORDER BY pass, n
     LOOP
         tried := CASE WHEN keeping THEN ARRAY(
-            SELECT image || jsonb_build_object('siteswitch.computed', carried->'siteswitch.computed')
-            FROM unnest(images(of, names), head_settings(kind_by_name(of), names)) r (image, carried)) ELSE images(of, names) END;
+            SELECT image || CASE WHEN held THEN digests->name
+                            ELSE jsonb_build_object('siteswitch.computed', carried->'siteswitch.computed') END
+            FROM unnest(names, images(of, names), head_settings(kind_by_name(of), names)) r (name, image, carried))
+        ELSE images(of, names) END;
         SELECT result || coalesce(jsonb_object_agg(name, settings || coalesce(digests->name, '{}'))
                                   FILTER (WHERE image IS NULL AND (settings <> '{}' OR digests ? name)), '{}'),
                array_agg(name) FILTER (WHERE image IS NOT NULL), array_agg(image #>> '{}') FILTER (WHERE image IS NOT NULL)
@@ -118,6 +122,14 @@ BEGIN
         MESSAGE = format('siteswitch refuses %s of %s, since the other site could not store it: %s',
                          CASE WHEN sees_every_row(kind_by_name(of)) THEN 'row ' || names[1] ELSE 'a row' END, of, flaws[1]),
         HINT = 'Correct the value. If it depends on a setting, write it again, and keep that setting until the commit.';
+END $$;
+
+-- The same, for rows that `adopt` copies. They passed their checks when they were written, and need not now. See checks.sql.
+CREATE FUNCTION settings_for_copy(of regclass, names text[], held boolean) RETURNS jsonb LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN settings_for(of, names, held => held);
+EXCEPTION WHEN data_exception OR undefined_object THEN  -- A check may name a setting that only the application has.
+    RETURN settings_for(of, names, checked => false, held => held);
 END $$;
 
 CREATE FUNCTION with_settings(data bytea, settings jsonb) RETURNS bytea LANGUAGE sql STABLE
