@@ -10,7 +10,7 @@
 
 **What is left.** PostgreSQL takes no value for such a column, so a row that differs is named but still served. A value that no revision has a digest of was [covered later](generated-values-without-digests.md).
 
-A second check found that the standby's second UPDATE named every source, and so computed a row's other generated values anew. It now names only the sources of those that differ.
+A second check found that the standby's second UPDATE named every source, and so computed a row's other generated values anew. It now names only the sources of those that differ. Still open: a value that shares one of those sources is computed anew as well, which an expected failure shows. A tester saw the same in rows that swap a unique value. Either row is named, and refuses a switch.
 
 **Cost.** About 70 bytes in each such revision, and one more read of the rows at the commit and three at the standby. That was not timed.
 

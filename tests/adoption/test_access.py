@@ -536,6 +536,22 @@ async def test_computing_one_generated_value_again_leaves_the_row_s_others(app):
     assert await owners_rows(app, ["app_pairs"]) == ["(1,a,aa,b,bb)"]
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/replaced-generating-function.md")
+async def test_computing_one_generated_value_again_leaves_another_that_shares_a_column(app):
+    generated = "one text GENERATED ALWAYS AS (slug(a)) STORED, two text GENERATED ALWAYS AS (slug(a || b)) STORED"
+    await app.everywhere(SLUG.format("$1") + f"CREATE TABLE app_ab (id int PRIMARY KEY, a text, b text, {generated})")
+    await app.sql(app.writer, "INSERT INTO app_ab VALUES (1, 'a', 'b')")
+    app.must("adopt")
+    await app.everywhere(SLUG.format("upper($1)"))
+    await write(app, "UPDATE app_ab SET b = b")
+    await app.agree("(SELECT two FROM app_ab)")
+    [(held,)] = await app.rows(app.standby, "SELECT one FROM app_ab")
+    await write(app, "DELETE FROM app_ab")
+    await app.agree("app_ab")
+    if held == "A":
+        pytest.fail("The standby computed both values again.")
+
+
 async def test_adopt_compares_generated_values_that_are_newer_than_their_rows(app):
     await app.everywhere("SET ROLE shop; CREATE TABLE app_titles (id int PRIMARY KEY, title text, n int)")
     await app.sql(app.writer, "INSERT INTO app_titles VALUES (1, 'a')")

@@ -124,6 +124,11 @@ def plain_data(row: Revision) -> bytes:
     return row.data.removesuffix(_ANEW) + b"}" if follows_a_delete(row) else row.data
 
 
+def values_of(row: Revision) -> object:
+    """An adopted row's columns, without the numbers, notes and settings that travel with them. None if deleted."""
+    return msgspec.json.decode(row.data)["row"] if row.data else None
+
+
 def table_of(kind: str) -> str:
     return kind.removeprefix(TABLE)
 

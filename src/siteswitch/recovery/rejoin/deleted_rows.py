@@ -18,7 +18,7 @@ from siteswitch.protocol.holes import is_hole
 from siteswitch.protocol.journal import Loss, State
 from siteswitch.protocol.keys import Key, Revision
 from siteswitch.protocol.missed import Missed, wholes
-from siteswitch.protocol.transactions import follows_a_delete, is_row, plain_data
+from siteswitch.protocol.transactions import follows_a_delete, is_row, values_of
 from siteswitch.protocol.trust import Verified
 from siteswitch.protocol.versions import Version
 from siteswitch.recovery.rejoin.voided import voided_transactions
@@ -107,8 +107,8 @@ async def _gather(site: Site, losses: dict[Key, dict[Version, Loss]], *, with_va
     wanted = sorted({(row.key, heads[row.key].version) for row in reinserted if row.key in heads})
     served = await site.stores.revisions(wanted) if wanted else []
     # A row that was inserted again just as this site serves it shows nothing that was deleted.
-    values = {row.key: plain_data(row) for row in served}
-    anew = {row.version for row in reinserted if plain_data(row) != values.get(row.key)}
+    values = {row.key: values_of(row) for row in served}
+    anew = {row.version for row in reinserted if values_of(row) != values.get(row.key)}
     for key, of_key in losses.items():
         committed = [version for version in of_key if version in found or version in certain]
         if last := max((version for version in committed if version in lines), default=0):
