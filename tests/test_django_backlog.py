@@ -3,6 +3,7 @@
 import contextlib
 import socket
 import time
+from unittest.mock import Mock
 
 import pytest
 
@@ -43,3 +44,20 @@ def test_only_a_long_wait_that_was_given_up_shortens_the_queue(queued, monkeypat
         backlog.admit(gone)
     with pytest.raises(Unavailable, match="more requests") if refused else contextlib.nullcontext():
         backlog.admit(waiting)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/django-ran-abandoned-requests.md")
+def test_one_client_that_gives_up_in_a_stall_gets_no_patient_one_refused(queued, monkeypatch):
+    backlog, gone = clients.Backlog(), queued(given_up=True)[0]
+    patient = {queued()[0]: 7.5 - n / 2 for n in range(10)}
+    monkeypatch.setattr(clients, "waited_s", ({gone: 8} | patient).get)
+    monkeypatch.setattr(clients, "time", Mock(monotonic=lambda: 0))  # The stall is over, and each is answered at once.
+    with pytest.raises(Unavailable, match="hung up"):
+        backlog.admit(gone)
+    for client in patient:
+        try:
+            backlog.admit(client)
+        except Unavailable as error:
+            if "more requests" not in str(error):
+                raise
+            pytest.fail(f"A client that was still there after {patient[client]} s got 503.")
