@@ -373,6 +373,24 @@ async def test_a_restore_loses_no_conversion_that_no_write_has_followed(app):
     assert (await app.agree("kept"), await app.agree("twice")) == (["(1,10)", "(2,20)"], ["(1,700)"])
 
 
+async def test_a_table_that_a_restore_left_empty_gets_its_rows_back(app):
+    await app.everywhere("""
+        CREATE FUNCTION is_open() RETURNS boolean LANGUAGE sql STABLE
+        RETURN current_setting('application_name') <> 'pg_restore';
+        CREATE TABLE offers (id int PRIMARY KEY CHECK (id < 3 OR is_open()))""")
+    app.configure('\n[adopt]\ntables = ["offers"]\n')
+    app.must("adopt")
+    await app.write("INSERT INTO offers VALUES (1), (2), (3)", "DELETE FROM offers WHERE id = 2")
+    await app.agree("offers")
+    dump = await asyncio.to_thread(run, app, app.standby, "pg_dump", "-Fc")
+    with pytest.raises(subprocess.CalledProcessError):
+        await restore(app, app.standby, dump)
+    await app.write("INSERT INTO offers VALUES (4)")
+    assert await app.agree("offers") == ["(1)", "(3)", "(4)"]
+    await app.write("DELETE FROM offers")
+    await app.agree("offers")
+
+
 async def test_a_restore_beside_the_auditors_needs_only_one_try(app):
     await app.everywhere("CREATE TABLE once (id serial PRIMARY KEY)")
     app.configure('\n[adopt]\ntables = ["once"]\n')
@@ -381,3 +399,25 @@ async def test_a_restore_beside_the_auditors_needs_only_one_try(app):
     for _ in range(20):
         await app.write("INSERT INTO once DEFAULT VALUES")
         await asyncio.to_thread(run, app, app.standby, "pg_restore", "--clean", "--if-exists", feed=dump)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/restore-that-ends-with-errors.md")
+async def test_a_restore_that_could_not_add_a_cascade_is_not_served(app):
+    """It is the last, since it leaves the sites' tables unlike."""
+    await app.everywhere("CREATE TABLE parts (id int PRIMARY KEY REFERENCES once ON DELETE CASCADE)")
+    app.configure('\n[adopt]\ntables = ["once", "parts"]\n')
+
+    async def adopted():
+        return app.adopt()["outcome"] == "done"
+
+    async def served():
+        async with app.guard(app.standby) as opened:
+            await opened.expect_read()
+        return True
+
+    await app.until(adopted, 180)
+    dump = await asyncio.to_thread(run, app, app.standby, "pg_dump", "-Fc")
+    with pytest.raises(subprocess.CalledProcessError):
+        await restore(app, app.standby, dump.replace(b"REFERENCES public.once(id)", b"REFERENCES public.none(id)"))
+    with pytest.raises(TimeoutError):
+        await app.until(served, 180)

@@ -433,6 +433,12 @@ BEGIN
     gaps := gaps OR (SELECT writable FROM fence) IS TRUE AND EXISTS (
         SELECT FROM unplaced u WHERE u.problem LIKE '%, or has it under another name'
         AND NOT EXISTS (SELECT FROM waived w WHERE (w.kind, w.name) = (u.kind, u.name) OFFSET 0));
+    IF EXISTS (SELECT FROM adopted WHERE enforced AND verified->>'table' <> relation::oid::text
+               AND EXISTS (SELECT FROM pg_class WHERE oid = relation OFFSET 0))
+    THEN
+        problem := 'its tables have been restored from a dump, and the auditors have yet to see that they have their rows';
+        gaps := true;
+    END IF;
     IF EXISTS (SELECT FROM forgotten_changes()) THEN
         problem := (SELECT format('its database was restored to before a change to %s was recorded. If it lacks that change, run it there again before `adopt`',
                                   string_agg(DISTINCT substr(kind, 7), ', ')) FROM forgotten_changes());

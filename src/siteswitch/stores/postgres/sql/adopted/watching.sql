@@ -61,6 +61,30 @@ SELECT kind, relation, present, rekeyed,
 FROM adopted, description(relation) present, is_rewritten(verified, present, 'key_columns') rekeyed
 WHERE enforced AND relation IS NOT NULL;
 
+-- `pg_restore` goes on when a table's COPY fails, and that table then has none of the dump's rows. So a restored table
+-- that lacks one of its oldest rows gets them all again from their heads. One that has changed is left to `adopt`.
+-- It gives up a lock sooner than another restore would find a deadlock.
+CREATE FUNCTION refill_if_emptied(of_kind text) RETURNS void LANGUAGE plpgsql SET lock_timeout = '200ms' AS $$
+DECLARE
+    low bytea := key_of(of_kind, '');
+    high bytea := convert_to(of_kind, 'UTF8') || '\x01'::bytea;
+    oldest text[];
+BEGIN
+    IF (SELECT whole AND NOT changed FROM adopted JOIN changes USING (kind) WHERE kind = of_kind) IS NOT TRUE THEN
+        RETURN;
+    END IF;
+    oldest := ARRAY(
+        SELECT name_in(key)
+        FROM (SELECT key, version FROM heads WHERE key > low AND key < high AND NOT deleted ORDER BY key LIMIT 100000) h
+        WHERE NOT EXISTS (SELECT FROM unplaced u WHERE (u.kind, u.name) = (of_kind, name_in(key)))
+        ORDER BY version LIMIT 100);
+    IF array_position(images(relation_of(of_kind), oldest), NULL) > 0 THEN
+        PERFORM pg_advisory_xact_lock(21335, -20);
+        INSERT INTO unplaced SELECT of_kind, name_in(key), 'a restore left it out', 'absent'
+        FROM heads WHERE key > low AND key < high AND NOT deleted ON CONFLICT ON CONSTRAINT unplaced_pkey DO NOTHING;
+    END IF;
+END $$;
+
 -- Keeps each description's storage current, so that a harmless change to a column and a later VACUUM FULL do not add up to
 -- a rewrite. A table that an earlier release adopted is taken as it stands, unless that release ran its triggers again or
 -- dropped its blanks.
@@ -70,6 +94,10 @@ DECLARE
     noted jsonb;
 BEGIN
     FOR c IN SELECT * FROM adopted, description(relation) present WHERE enforced AND present IS NOT NULL LOOP
+        IF c.verified->'table' <> c.present->'table' THEN  -- It has been restored, and is not served until it is noted.
+            CONTINUE WHEN hosts_a_restore() OR is_half_restored();
+            PERFORM refill_if_emptied(c.kind);
+        END IF;
         IF c.verified IS NULL THEN
             noted := c.present || jsonb_build_object('as_it_stood', true, 'rewritten_columns',
                 EXISTS (SELECT FROM pg_trigger
