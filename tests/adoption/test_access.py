@@ -553,7 +553,7 @@ async def test_computing_one_generated_value_again_leaves_another_that_shares_a_
 
 
 async def test_adopt_compares_generated_values_that_are_newer_than_their_rows(app):
-    await app.everywhere("SET ROLE shop; CREATE TABLE app_titles (id int PRIMARY KEY, title text, n int)")
+    await app.everywhere(SLUG.format("$1 || $1") + "CREATE TABLE app_titles (id int PRIMARY KEY, title text, n int)")
     await app.sql(app.writer, "INSERT INTO app_titles VALUES (1, 'a')")
     app.must("adopt")
     await app.sql(app.standby, SLUG.format("upper($1)"))
