@@ -6,7 +6,7 @@ from functools import partial
 from unittest.mock import patch
 
 import pytest
-from steps import lines, refuse, until, write
+from steps import holds, lines, refuse, until, write
 
 from siteswitch.protocol.messages.moves import Yield
 from siteswitch.protocol.messages.readiness import Probe
@@ -92,6 +92,20 @@ async def switch_to_a_dead_store(world, clients, faults, operator):
 @pytest.mark.parametrize("script", [lose_the_bucket, lose_a_database, fill_the_databases_disk, switch_to_a_dead_store])
 def test_no_move_ends_well_on_a_site_that_cannot_write(script):
     assert run_script(script, Layout(shards=2)).offences == []
+
+
+async def use_up_the_pause_on_trials(max_pause_s, world, clients, faults, operator):
+    await asyncio.sleep(5)
+    with once_open(world, patch.object(world.storage.sites["west"].rows[0], "try_write", refuse)):
+        ended = await operator.order(Switch("west", max_pause_s), 70)
+    assert "west took over, but cannot take every kind of write" in ended.reason
+    return (ended.outcome, ended.writer) == ("aborted", "east")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/no-way-back-after-a-short-pause.md")
+@pytest.mark.parametrize("max_pause_s", [1, 4])
+def test_a_switch_goes_back_though_its_trials_have_used_up_its_pause(max_pause_s):
+    assert holds(partial(use_up_the_pause_on_trials, max_pause_s), Layout())
 
 
 async def write_a_minute_after_a_database_was_lost(world, clients, faults, operator):
