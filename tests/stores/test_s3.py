@@ -1,6 +1,7 @@
 """How S3 stores really behave: damage on their disks, other people's names, passing errors and old versions."""
 
 import asyncio
+import gc
 import os
 from contextlib import asynccontextmanager, nullcontext
 from urllib.parse import quote
@@ -12,7 +13,7 @@ from msgspec.structs import replace
 
 from siteswitch.payload import Payload
 from siteswitch.protocol.keys import Body, Revision
-from siteswitch.stores import s3
+from siteswitch.stores import s3, s3_listing
 from siteswitch.stores.adopted_bucket import ExactBucket, Rejected
 from siteswitch.stores.base import Busy, Unreadable
 from siteswitch.stores.s3 import S3Bodies
@@ -219,3 +220,21 @@ async def test_headers_with_runs_of_spaces_are_written_and_a_refusal_names_its_f
     async with closing(ExactBucket(config, "missing")) as bucket:
         with pytest.raises(Rejected, match=r"report\.pdf"):
             await bucket.write("report.pdf", Payload(b"pdf"), {})
+
+
+async def test_a_cancelled_listing_is_not_dropped_amid_its_request(config):
+    connections = asyncio.Queue()
+    server = await asyncio.start_server(lambda *ends: connections.put_nowait(ends), "127.0.0.1", 0)
+    client = S3Bodies(config)._client(f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}", None)
+    listing = asyncio.create_task(s3_listing.first_page(client, "any"))
+    reader, writer = await connections.get()
+    server.close()
+    await reader.readuntil(b"\r\n\r\n")
+    listing.cancel()
+    await asyncio.wait([listing])
+    assert listing.cancelled()
+    del listing
+    gc.collect()
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(reader.read(), 1)
+    writer.close()

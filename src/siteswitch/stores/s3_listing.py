@@ -125,6 +125,12 @@ async def first_page(store: S3Store, prefix: str) -> "dict[str, obstore.ObjectMe
 
 
 async def _list(store: S3Store, prefix: str, after: str) -> "dict[str, obstore.ObjectMeta]":
-    async for page in obstore.list(store, prefix, offset=after or None, chunk_size=PAGE):
-        return {item["path"]: item for item in page if item["path"] != after}
-    return {}
+    """The request ends by itself even if its caller is cancelled. The library's stream must not be freed amid one: it
+    can then panic with its pool's lock held, and every later request of that client fails."""
+
+    async def read() -> "dict[str, obstore.ObjectMeta]":
+        async for page in obstore.list(store, prefix, offset=after or None, chunk_size=PAGE):
+            return {item["path"]: item for item in page if item["path"] != after}
+        return {}
+
+    return await asyncio.shield(read())
