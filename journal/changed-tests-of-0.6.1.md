@@ -122,3 +122,17 @@ A third independent check read these changes.
 One try of `DROP SCHEMA` would not be steady, since PostgreSQL rolls back whichever side looks for the deadlock first. On one core, none of 120 drops failed, and four took the second that a deadlock costs. With a `deadlock_timeout` of 45 s it was none and four of 130, which shows no gain.
 
 Two suspects were left as they are. On one core, all 77 commits across the cut link of the `setval` fixture succeeded, and pauses of 25 s and 12 s changed none of its five results. The swap of columns in test_drafts failed as expected with pauses between its steps, and with lagging rows.
+
+## The last changes
+
+An independent review, by reading alone, covered e23ac5b8 to 5fc519a8. Of the three tests that stayed weaker above, the wait for the casebook is gone, `DROP SCHEMA` has four tries where it once had one, and the hang [is traced](bugs/exit-while-cassandra-connects.md).
+
+| Change | Verdict |
+| --- | --- |
+| tests/earlier.py kills a process of an earlier release 30 s after SIGTERM | Weaker only for released code, whose deadlock cannot be mended. |
+| `test_no_probe_passes_over_a_cache_from_an_old_snapshot` | Weaker. It excuses a probe that takes 0.25 s, so under load it may check nothing. |
+| The expected failure of seed 830355 | Replaced by a scripted test of three cases. |
+| test_losses, test_like_postgres, and the probe of a cache that cannot be emptied | Stricter. |
+| The rest | As strict. |
+
+After that review, test_buckets' archived object failed, because `adopt --remove` now names the header that this test has always seen altered. The test now demands that it be named.

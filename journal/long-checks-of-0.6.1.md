@@ -41,3 +41,15 @@ On 5afd86b1, 500 fresh seeds ran, and two failed. The long drills were not run a
 | 830300 to 830399 | `--lose-data` | 830355: [a restored standby serves a gap](bugs/restored-standby-serves-a-gap.md). |
 
 On 18272c12, 19 of the bugs' 257 scripts ran, and all held.
+
+## A wider run
+
+On 9211f104, seeds 940000 to 941399 ran in hundreds: every other hundred with `--carry all --repair`, and the rest in turn with no option and with `--lose-data`. Six failed, and none of those is fixed.
+
+| Seeds | Options | Offence |
+| --- | --- | --- |
+| 941106 | `--lose-data` | A transaction is kept without a row that it built on, in epoch 1504. |
+| 940625, 940674 | `--carry all --repair` | The rejoin does not end well, and the epoch has reached 1514 and 7530. |
+| 940600, 940815, 941233 | `--carry all --repair` | The rejoin leaves one to five findings open. |
+
+Of the first 151 of the bugs' 257 scripts, 140 held. K183's added key showed its bug, and its other script lacked golang-migrate. Seven of those that could not tell on 0.6.0 still cannot, and K1's did not set its case up. K8's [found a new bug](bugs/cancelled-listing-poisons-the-client.md). The long drills did not run.

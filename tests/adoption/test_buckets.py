@@ -212,7 +212,8 @@ async def test_an_archived_object_is_named_and_neither_it_nor_an_odd_header_hold
     assert found.headers == {"Content-Type": "text/plain", "Content-Disposition": DISPOSITION}
 
     await obstore.delete_async(bucket, "résumé +.pdf")
-    app.must("adopt", "--remove")
+    [altered] = app.must("adopt", "--remove", outcome="needs_attention")["problems"]
+    assert "headers that are not exactly their own, such as 'résumé +.pdf'" in altered
     given_back = (await obstore.get_async(bucket, "résumé +.pdf")).attributes
     assert given_back["Content-Disposition"] == 'attachment; filename="r%C3%A9sum%C3%A9.pdf"'
 

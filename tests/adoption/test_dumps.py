@@ -390,6 +390,11 @@ async def test_a_table_that_a_restore_left_empty_gets_its_rows_back(app):
     await app.write("DELETE FROM offers")
     await app.agree("offers")
 
+    async def adopted():
+        return app.adopt()["outcome"] == "done"
+
+    await app.until(adopted, 180)
+
 
 async def test_a_restore_beside_the_auditors_needs_only_one_try(app):
     await app.everywhere("CREATE TABLE once (id serial PRIMARY KEY)")
