@@ -37,7 +37,7 @@ HOMES = {
     ),
     "asking whether a database restarted meanwhile": (
         reads((ast.Compare, ast.ListComp), r"\)\.life\b|^\[\w+\.life for"),
-        "stores/snapshot.py",
+        "site/snapshot.py",
     ),
     "reading an operation's stored state": (
         reads(ast.Attribute, r"(?<!self)(?<!session)(?<!_background)\.resume$"),

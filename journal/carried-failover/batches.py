@@ -14,7 +14,7 @@ import psutil
 from siteswitch.payload import Payload
 from siteswitch.runtime.limiter import Limiter, Priority
 from siteswitch.runtime.tasks import each
-from siteswitch.stores import cassandra
+from siteswitch.stores.cassandra import bodies as cassandra
 from siteswitch.stores.limited import NARROWEST, Limited
 from siteswitch_lab.lab import Lab
 

@@ -8,11 +8,11 @@ import psutil
 
 from lorewiki import views
 from lorewiki.render import render
+from siteswitch.frontends.http.finished import finishing
 from siteswitch.guard import Payload
-from siteswitch.guard.held import Held
-from siteswitch.guard.http.finished import finishing
-from siteswitch.guard.loading import Parts
-from siteswitch.guard.reads import Reader
+from siteswitch.guard.read.held import Held
+from siteswitch.guard.read.loading import Parts
+from siteswitch.guard.read.reads import Reader
 from siteswitch.protocol.keys import Body, Head, Link
 from siteswitch_lab import seed
 

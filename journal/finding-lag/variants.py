@@ -16,8 +16,8 @@ import uvloop
 from siteswitch import config
 from siteswitch.runtime.batcher import batches
 from siteswitch.runtime.tasks import each
-from siteswitch.stores import s3
 from siteswitch.stores.object_names import name_of
+from siteswitch.stores.s3 import bodies as s3
 from siteswitch_lab import http
 from siteswitch_lab.judge.trial import Trial
 from siteswitch_lab.judge.workload import Workload

@@ -6,7 +6,7 @@ from bisect import bisect_right
 
 from siteswitch.runtime import clock
 from siteswitch.scrub.pace import AFTER_FAILOVER, AT_ONCE, Pace
-from siteswitch.stores import s3_listing
+from siteswitch.stores.s3 import listing as s3_listing
 from siteswitch_lab.simulation.loop import VirtualLoop
 
 PAGE_SECONDS = {"as in run A": lambda n: 0.15 + 0.0125 * n, "two busy cores": lambda n: 0.03 * max(1, n / 2)}

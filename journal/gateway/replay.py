@@ -3,8 +3,8 @@
 import time
 from types import SimpleNamespace
 
-from siteswitch.gateway.sql import wire
-from siteswitch.gateway.sql.session import Session
+from siteswitch.frontends.gateway.sql import wire
+from siteswitch.frontends.gateway.sql.session import Session
 
 
 def said(*replies):

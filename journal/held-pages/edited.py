@@ -9,8 +9,8 @@ from pathlib import Path
 import uvloop
 
 from lorewiki.app import Lorewiki
+from siteswitch.frontends.http.connection import Connections
 from siteswitch.guard import connect
-from siteswitch.guard.http.connection import Connections
 from siteswitch_lab.bench.checked_reads import BROWSER, Keys, start_editing
 from siteswitch_lab.lab import Lab
 

@@ -16,7 +16,7 @@ from lorewiki.app import Lorewiki
 from siteswitch.guard import Guard, Share
 from siteswitch.protocol.keys import key_hash
 from siteswitch.site.wiring import open_site
-from siteswitch.stores.valkey import ValkeyCache
+from siteswitch.stores.valkey.cache import ValkeyCache
 from siteswitch_lab.bench.usage import cpu_seconds
 from siteswitch_lab.lab import Lab
 

@@ -17,7 +17,7 @@ import aiohttp
 
 from siteswitch.payload import Payload
 from siteswitch.stores.base import StoreError
-from siteswitch.stores.s3 import S3Bodies
+from siteswitch.stores.s3.bodies import S3Bodies
 from siteswitch_lab.drills.starved import starved
 from siteswitch_lab.lab import Lab
 

@@ -5,7 +5,7 @@ import subprocess
 import sys
 import time
 
-from siteswitch.stores.cassandra import CassandraBodies
+from siteswitch.stores.cassandra.bodies import CassandraBodies
 from siteswitch_lab import seed
 from siteswitch_lab.lab import Lab
 

@@ -21,7 +21,7 @@ from msgspec.structs import replace
 from siteswitch.payload import Payload
 from siteswitch.runtime.tasks import each
 from siteswitch.stores.base import NodeSilent, StoreError
-from siteswitch.stores.s3 import S3Bodies
+from siteswitch.stores.s3.bodies import S3Bodies
 from siteswitch_lab import lifecycle
 from siteswitch_lab.lab import Lab
 from siteswitch_lab.plan import name_nodes, on_one_machine

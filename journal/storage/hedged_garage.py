@@ -13,7 +13,7 @@ from pathlib import Path
 
 import obstore
 
-from siteswitch.stores.s3 import S3Bodies
+from siteswitch.stores.s3.bodies import S3Bodies
 from siteswitch_lab.lab import Lab
 
 numbers = itertools.count()

@@ -11,7 +11,7 @@ import time
 
 from siteswitch.payload import Payload
 from siteswitch.runtime.tasks import each
-from siteswitch.stores.s3 import S3Bodies
+from siteswitch.stores.s3.bodies import S3Bodies
 from siteswitch_lab import seed
 from siteswitch_lab.binaries import program
 from siteswitch_lab.lab import Lab

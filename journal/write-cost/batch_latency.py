@@ -9,7 +9,7 @@ from pathlib import Path
 
 import uvloop
 
-from siteswitch.stores.cassandra import PLAIN, CassandraBodies
+from siteswitch.stores.cassandra.bodies import PLAIN, CassandraBodies
 from siteswitch_lab.lab import Lab
 
 

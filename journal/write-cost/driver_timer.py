@@ -12,7 +12,7 @@ import acsylla
 import uvloop
 
 from siteswitch.payload import Payload
-from siteswitch.stores.cassandra import CassandraBodies
+from siteswitch.stores.cassandra.bodies import CassandraBodies
 from siteswitch_lab.lab import Lab
 
 create_cluster, PUTS = acsylla.create_cluster, 400

@@ -16,8 +16,8 @@ from pathlib import Path
 from typing import IO
 
 from siteswitch.runtime.batcher import batches
-from siteswitch.stores.cassandra import TABLES, table_id
-from siteswitch.stores.cassandra_timestamps import PLAIN
+from siteswitch.stores.cassandra.bodies import TABLES, table_id
+from siteswitch.stores.cassandra.timestamps import PLAIN
 from siteswitch.stores.object_names import name_of
 from siteswitch_lab import seed
 from siteswitch_lab.configs import KEYSPACE

@@ -9,8 +9,9 @@ import boto3
 import pytest
 
 from siteswitch import guard
-from siteswitch.adoption import command, give_back
-from siteswitch.adoption.files import Files
+from siteswitch.adoption.command import adopt as command
+from siteswitch.adoption.command import give_back
+from siteswitch.adoption.command.files import Files
 from siteswitch.protocol.objects import Description
 from siteswitch.site.wiring import open_site
 from siteswitch_lab import http
@@ -149,7 +150,7 @@ async def test_files_that_both_wrote_are_all_named_and_left_alone(app, old, fini
 
 async def test_a_file_that_the_guard_deletes_as_it_is_being_compared_is_no_clash(app, old, monkeypatch):
     """The delete retires every revision that could vouch for the object, between the look at the head and the next."""
-    from siteswitch.adoption import command
+    from siteswitch.adoption.command import adopt as command
     from siteswitch.stores.sharded import Stores
 
     old.put("busy", b"original")

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from siteswitch import guard
 from siteswitch.payload import Payload
 from siteswitch.stores.adopted_bucket import ExactBucket
-from siteswitch.stores.s3 import S3Bodies
+from siteswitch.stores.s3.bodies import S3Bodies
 from siteswitch_lab.http import put_to_s3
 from siteswitch_lab.lab import Lab
 

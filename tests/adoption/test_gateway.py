@@ -14,7 +14,7 @@ import psycopg
 import pytest
 import redis
 
-from siteswitch.gateway.cache import MARKER
+from siteswitch.frontends.gateway.cache import MARKER
 from siteswitch_lab import configs
 from siteswitch_lab.binaries import program
 from siteswitch_lab.gateways import HTTP_PORT, MIGRATIONS_PORT, SQL_PORT, cache_url, host_of, serving, settings

@@ -27,11 +27,12 @@ from botocore import auth, awsrequest, credentials
 from botocore.config import Config
 from botocore.exceptions import ClientError, IncompleteReadError, ResponseStreamingError
 
-from siteswitch.gateway import process
-from siteswitch.gateway.s3.operations import Operations
-from siteswitch.gateway.s3.service import Service
-from siteswitch.gateway.s3.signatures import Signatures
-from siteswitch.guard import OutcomeUnknown, load_config, writes
+from siteswitch.frontends.gateway import process
+from siteswitch.frontends.gateway.s3.operations import Operations
+from siteswitch.frontends.gateway.s3.service import Service
+from siteswitch.frontends.gateway.s3.signatures import Signatures
+from siteswitch.guard import OutcomeUnknown, load_config
+from siteswitch.guard.write import writes
 from siteswitch.payload import Payload
 from siteswitch.protocol.objects import BLOCK_BYTES, Description
 from siteswitch_lab import configs, gateways

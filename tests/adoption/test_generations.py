@@ -5,7 +5,8 @@ import asyncio
 import pytest
 
 from siteswitch import guard
-from siteswitch.adoption import command, removal
+from siteswitch.adoption.command import adopt as command
+from siteswitch.adoption.command import removal
 
 
 @pytest.fixture(scope="module", autouse=True)

@@ -9,7 +9,8 @@ import psycopg
 import pytest
 from tests.adoption.test_gateway import Gateways
 
-from siteswitch.guard import WrongSite, carrying
+from siteswitch.adoption.connections import carrying
+from siteswitch.guard import WrongSite
 from siteswitch.runtime import sealing
 from siteswitch_lab.gateways import MIGRATIONS_PORT, serving, settings
 from siteswitch_lab.waiting import wait_for

@@ -7,8 +7,8 @@ from unittest import mock
 import pytest
 
 from siteswitch import guard
-from siteswitch.guard import transactions
-from siteswitch.guard.carrying import Transactions
+from siteswitch.adoption.connections import transactions
+from siteswitch.adoption.connections.carrying import Transactions
 from siteswitch.protocol.messages.scribes import NoteTables
 
 WIDE = ", ".join(f"c{n} int CHECK (c{n} >= 0)" for n in range(24))

@@ -8,7 +8,7 @@ import psycopg
 import pytest
 
 from siteswitch import guard
-from siteswitch.operations.survey import Survey
+from siteswitch.operations.status.survey import Survey
 from siteswitch.site.wiring import open_site
 from siteswitch.stores.postgres import PostgresRows
 

@@ -6,10 +6,10 @@ from functools import partial
 import pytest
 
 from siteswitch import guard
-from siteswitch.adoption.job import patiently
+from siteswitch.adoption.command.job import patiently
+from siteswitch.adoption.following import adoptions
 from siteswitch.protocol.keys import Revision
 from siteswitch.protocol.messages.scribes import Announce
-from siteswitch.replication import adoptions
 from siteswitch.site.wiring import open_site
 from siteswitch.stores.postgres import PostgresRows
 

@@ -9,8 +9,8 @@ from functools import partial
 import psycopg
 import pytest
 
+from siteswitch.adoption.connections.transactions import _Pending
 from siteswitch.guard import OutcomeUnknown, SyncGuard, Unavailable, load_config
-from siteswitch.guard.transactions import _Pending
 from siteswitch_lab import gateways, http
 
 pytestmark = pytest.mark.defaults

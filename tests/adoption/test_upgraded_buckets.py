@@ -12,7 +12,7 @@ from earlier import upgrade
 from msgspec.structs import replace
 
 from siteswitch import guard
-from siteswitch.stores.s3 import S3Bodies
+from siteswitch.stores.s3.bodies import S3Bodies
 from siteswitch_lab.lab import Lab
 
 pytestmark = pytest.mark.long

@@ -22,7 +22,8 @@ from lorewiki.parsing import parse_edit
 from lorewiki.render import render
 from lorewiki.views import wants_json
 from siteswitch import config, escaping
-from siteswitch.guard.http import Problem, headers
+from siteswitch.frontends.http import headers
+from siteswitch.guard.http import Problem
 from siteswitch.network.frames import Framed, frame
 from siteswitch.network.https import Stranger, Tokens
 from siteswitch.protocol import versions

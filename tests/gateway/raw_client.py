@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import struct
 
-from siteswitch.gateway.sql import wire
+from siteswitch.frontends.gateway.sql import wire
 
 SYNC, FLUSH = wire.message(wire.SYNC), wire.message(wire.FLUSH)
 

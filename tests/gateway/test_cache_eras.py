@@ -6,7 +6,7 @@ from unittest import mock
 import pytest
 import redis
 
-from siteswitch.gateway.cache import CacheEmptyingGuard
+from siteswitch.frontends.gateway.cache import CacheEmptyingGuard
 from siteswitch.guard import Guard, Unavailable
 
 
@@ -40,7 +40,7 @@ async def test_a_probe_awaits_the_cache_s_refusal_and_fails_by_itself(monkeypatc
         raise redis.ResponseError("NOPERM")
 
     monkeypatch.setattr(Guard, "expect_read", mock.AsyncMock())
-    monkeypatch.setattr("siteswitch.gateway.cache._PROBE_S", 600)
+    monkeypatch.setattr("siteswitch.frontends.gateway.cache._PROBE_S", 600)
     guard = CacheEmptyingGuard.__new__(CacheEmptyingGuard)
     guard._cache, guard._viewer = mock.Mock(register_script=lambda _: refuse_slowly), mock.Mock(era="now")
     guard._emptied_in = "now"

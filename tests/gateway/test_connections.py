@@ -12,10 +12,10 @@ import pytest
 import trustme
 from gateway.raw_client import SYNC, connect, errors, startup
 
-from siteswitch.gateway import listener
-from siteswitch.gateway.database import ASK_FOR_TLS
-from siteswitch.gateway.sql import wire
-from siteswitch.gateway.sql.inbox import MAX_SQL_BYTES
+from siteswitch.frontends.gateway import listener
+from siteswitch.frontends.gateway.database import ASK_FOR_TLS
+from siteswitch.frontends.gateway.sql import wire
+from siteswitch.frontends.gateway.sql.inbox import MAX_SQL_BYTES
 from siteswitch.guard import OutcomeUnknown, Unavailable
 
 LOGIN = startup(b"user", b"raw", b"database", b"postgres")

@@ -11,7 +11,7 @@ from itertools import zip_longest
 import pytest
 from gateway.raw_client import FLUSH, SYNC, connect
 
-from siteswitch.gateway.sql import wire
+from siteswitch.frontends.gateway.sql import wire
 
 SEEDS = int(os.environ.get("SITESWITCH_GATEWAY_SEEDS", 60))
 WRITES = [

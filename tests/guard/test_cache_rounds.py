@@ -5,8 +5,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from siteswitch.guard.doubts import Doubts
-from siteswitch.guard.freshness import _FULL_ROUND, _CacheNode
+from siteswitch.guard.read.doubts import Doubts
+from siteswitch.guard.read.freshness import _FULL_ROUND, _CacheNode
 from siteswitch.runtime import clock
 from siteswitch.runtime.tasks import Tasks
 from siteswitch_lab.simulation.stores.cache import MemoryCache

@@ -2,10 +2,10 @@
 
 import tracemalloc
 
+from siteswitch.frontends.http.room import LOBBY_BYTES, ROOM_BYTES, Room
 from siteswitch.guard import Form, Found
-from siteswitch.guard.held import Copy, Held
-from siteswitch.guard.http.room import LOBBY_BYTES, ROOM_BYTES, Room
-from siteswitch.guard.reads import AS_FOUND
+from siteswitch.guard.read.held import Copy, Held
+from siteswitch.guard.read.reads import AS_FOUND
 from siteswitch.protocol.keys import key_hash
 
 PAGES, FILES = Form(bytes), Form(bytes, share=0.1)

@@ -6,8 +6,8 @@ import time
 import pytest
 
 from siteswitch import guard
-from siteswitch.guard.admission import Admission
 from siteswitch.guard.errors import OutcomeUnknown, Unavailable
+from siteswitch.guard.write.admission import Admission
 from siteswitch.payload import Payload
 
 

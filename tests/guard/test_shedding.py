@@ -10,9 +10,9 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import make_mocked_request
 
+from siteswitch.frontends.http.loads import Loads
+from siteswitch.frontends.http.server import _watch
 from siteswitch.guard.http import Front
-from siteswitch.guard.http.loads import Loads
-from siteswitch.guard.http.server import _watch
 from siteswitch.runtime import clock, turns
 from siteswitch.runtime.limiter import Limiter
 

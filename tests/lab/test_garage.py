@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from siteswitch.payload import Payload
 from siteswitch.protocol.versions import pack
 from siteswitch.runtime.retry import persist
-from siteswitch.stores.s3 import S3Bodies
+from siteswitch.stores.s3.bodies import S3Bodies
 from siteswitch_lab import garage_front
 
 

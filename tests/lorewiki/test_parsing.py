@@ -8,8 +8,8 @@ from hypothesis import strategies as st
 
 from lorewiki.parsing import parse_edit
 from lorewiki.views import wants_json
+from siteswitch.frontends.http.headers import parse_condition, parse_name
 from siteswitch.guard.http import Problem
-from siteswitch.guard.http.headers import parse_condition, parse_name
 from siteswitch.protocol.keys import Condition
 from siteswitch.protocol.versions import pack
 

@@ -14,9 +14,10 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from lorewiki.app import Lorewiki
-from siteswitch.guard import Payload, connect, http
-from siteswitch.guard.http import room
-from siteswitch.guard.http.connection import TICK_S, Connection, Connections
+from siteswitch.frontends import http
+from siteswitch.frontends.http import room
+from siteswitch.frontends.http.connection import TICK_S, Connection, Connections
+from siteswitch.guard import Payload, connect
 
 ODD_TITLES = ["a b", "a+b", "a%20b", "a/b", "/a", "..", "é", "a?b", "a#b", "a;b=c", "\0", "x" * 255]
 BROWSER = [

@@ -17,8 +17,8 @@ from siteswitch.scrub.compare import (
     period_s,
     traits,
 )
-from siteswitch.stores import s3_listing
 from siteswitch.stores.object_names import name_of
+from siteswitch.stores.s3 import listing as s3_listing
 
 
 def outlines_of(names, size=1):

@@ -9,9 +9,9 @@ from unittest import mock
 
 import msgspec
 
-from siteswitch.guard import unseen
-from siteswitch.guard.admission import Admission
 from siteswitch.guard.guard import _request
+from siteswitch.guard.write import unseen
+from siteswitch.guard.write.admission import Admission
 from siteswitch.protocol.election import Ballot
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.clients import FILES, PAGES

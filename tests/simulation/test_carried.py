@@ -8,8 +8,9 @@ from functools import partial
 import pytest
 from steps import FILE, PAGE, until
 
-from siteswitch.guard import Condition, admission, writes
-from siteswitch.guard.admission import Admission
+from siteswitch.guard import Condition
+from siteswitch.guard.write import admission, writes
+from siteswitch.guard.write.admission import Admission
 from siteswitch.journal.parcels import Depot
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol import early

@@ -11,7 +11,7 @@ from unittest.mock import patch
 import pytest
 from steps import acknowledge_early, holds, open_as_an_earlier_release
 
-from siteswitch.guard.admission import Admission
+from siteswitch.guard.write.admission import Admission
 from siteswitch.network.calls import NotDelivered
 from siteswitch.protocol.election import Ballot
 from siteswitch.protocol.keys import Condition

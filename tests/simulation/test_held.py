@@ -11,14 +11,15 @@ from unittest import mock
 import pytest
 from msgspec import msgpack
 
-from siteswitch.guard import Payload, Share, filling, renewing
-from siteswitch.guard.doubts import Doubts
+from siteswitch.guard import Payload, Share
 from siteswitch.guard.errors import Missing
-from siteswitch.guard.filling import Filler
-from siteswitch.guard.freshness import Freshness, _CacheNode
 from siteswitch.guard.lease import Lease
-from siteswitch.guard.reads import AS_FOUND, Reader
-from siteswitch.guard.renewing import Renewer
+from siteswitch.guard.read import filling, renewing
+from siteswitch.guard.read.doubts import Doubts
+from siteswitch.guard.read.filling import Filler
+from siteswitch.guard.read.freshness import Freshness, _CacheNode
+from siteswitch.guard.read.reads import AS_FOUND, Reader
+from siteswitch.guard.read.renewing import Renewer
 from siteswitch.protocol.keys import key_hash
 from siteswitch.protocol.leases import Holder
 from siteswitch.protocol.operations import Audit, Failover, Rejoin, Switch

@@ -9,7 +9,7 @@ import pytest
 from steps import acknowledge_early, open_as_an_earlier_release, until
 from test_false_alarms import abandon_a_put
 
-from siteswitch.guard.admission import Admission
+from siteswitch.guard.write.admission import Admission
 from siteswitch.protocol.cases import DAMAGE
 from siteswitch.protocol.election import Ballot
 from siteswitch.protocol.journal import Intent

@@ -9,7 +9,7 @@ import pytest
 from steps import refuse, until, write
 from test_held import calls_of
 
-from siteswitch.guard.freshness import Freshness
+from siteswitch.guard.read.freshness import Freshness
 from siteswitch.protocol import leases
 from siteswitch.protocol.keys import key_hash
 from siteswitch.scribe import shards

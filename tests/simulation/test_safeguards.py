@@ -8,9 +8,9 @@ from unittest import mock
 
 import pytest
 
-from siteswitch.guard.admission import Admission
-from siteswitch.guard.evictions import Evictions
 from siteswitch.guard.lease import Lease
+from siteswitch.guard.write.admission import Admission
+from siteswitch.guard.write.evictions import Evictions
 from siteswitch.journal.keeper import Keeper
 from siteswitch.journal.log import Log
 from siteswitch.payload import Payload
@@ -298,7 +298,7 @@ async def fail_over_to_a_restored_standby(world, clients, faults, operator):
         await operator.order(Failover("west"))
     order = asyncio.create_task(operator.order(Rejoin("east")))
     # A lost key is withheld only until its finding ends. What it then shows must be right from the start.
-    with mock.patch("siteswitch.stores.lost_keys._awaited", lambda *_: asyncio.sleep(0, [])):
+    with mock.patch("siteswitch.site.lost_keys._awaited", lambda *_: asyncio.sleep(0, [])):
         while not order.done():
             await clients.read(PAGE, "east")
             await asyncio.sleep(0.01)

@@ -8,7 +8,7 @@ from functools import partial
 import pytest
 
 from siteswitch.guard import Share, Unavailable
-from siteswitch.guard.reads import AS_FOUND
+from siteswitch.guard.read.reads import AS_FOUND
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import Layout

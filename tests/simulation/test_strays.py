@@ -3,7 +3,7 @@
 import asyncio
 
 from siteswitch.scrub import compare
-from siteswitch.stores.cassandra_timestamps import PLAIN
+from siteswitch.stores.cassandra.timestamps import PLAIN
 from siteswitch_lab.simulation.clients import PAGES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script

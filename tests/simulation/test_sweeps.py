@@ -8,7 +8,7 @@ from steps import PAGE, write
 
 from siteswitch.payload import Payload
 from siteswitch.stores.base import Busy, Garbage, NotSent
-from siteswitch.stores.cassandra_timestamps import PLAIN
+from siteswitch.stores.cassandra.timestamps import PLAIN
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
 

@@ -8,8 +8,10 @@ from functools import partial
 import pytest
 from steps import holds, refuse, until
 
+from siteswitch.adoption.connections import carrying
+from siteswitch.adoption.following.transactions import apply_transactions, share_keys
 from siteswitch.auditor import auditor
-from siteswitch.guard import Refused, WrongSite, carrying
+from siteswitch.guard import Refused, WrongSite
 from siteswitch.journal import chain
 from siteswitch.journal.feed import Feed
 from siteswitch.protocol.journal import Fate, Intent
@@ -19,7 +21,6 @@ from siteswitch.protocol.messages.scribes import NoteTables
 from siteswitch.protocol.operations import Failover, Reconcile, Rejoin, Switch
 from siteswitch.replication import backlog, follower
 from siteswitch.replication.rows import settle_absent_rows
-from siteswitch.replication.transactions import apply_transactions, share_keys
 from siteswitch.scribe.approach import Approaching
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.application import KIND, transact, watch_tables

@@ -6,7 +6,7 @@ from unittest import mock
 
 from steps import FILE, PAGE, write
 
-from siteswitch.guard.writes import Writer
+from siteswitch.guard.write.writes import Writer
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
 from siteswitch_lab.simulation.sequences import Stage

@@ -12,7 +12,7 @@ from siteswitch.protocol.operations import Audit, Failover, Reconcile, Rejoin, S
 from siteswitch.scrub import listing, pace, scrubber
 from siteswitch.scrub.scrubber import Scrubber
 from siteswitch.stores.base import StoreError
-from siteswitch.stores.cassandra_timestamps import PLAIN, removal_above
+from siteswitch.stores.cassandra.timestamps import PLAIN, removal_above
 from siteswitch_lab.simulation.clients import FILES, PAGES, Change
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script

@@ -10,7 +10,7 @@ from test_lost_keys import ALONE, rejoin, states
 
 from siteswitch.guard import Condition, Missing
 from siteswitch.protocol.operations import Reconcile, Resolve
-from siteswitch.stores import lost_keys
+from siteswitch.site import lost_keys
 
 
 async def lose_a_listed_files_replacement(ending, scene):

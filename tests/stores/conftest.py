@@ -8,10 +8,10 @@ import other_servers
 import pytest
 from msgspec.structs import replace
 
-from siteswitch.stores.cassandra import CassandraBodies
+from siteswitch.stores.cassandra.bodies import CassandraBodies
 from siteswitch.stores.postgres import PostgresCasebook, PostgresRows
-from siteswitch.stores.s3 import S3Bodies
-from siteswitch.stores.valkey import ValkeyCache
+from siteswitch.stores.s3.bodies import S3Bodies
+from siteswitch.stores.valkey.cache import ValkeyCache
 from siteswitch_contracts.bodies import kind as kind
 from siteswitch_lab.simulation.stores.bodies import MemoryBlobs, MemoryContent
 from siteswitch_lab.simulation.stores.cache import MemoryCache

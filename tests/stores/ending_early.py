@@ -7,7 +7,7 @@ from pathlib import Path
 
 from siteswitch.guard import load_config
 from siteswitch.stores.base import StoreError
-from siteswitch.stores.cassandra import CassandraBodies
+from siteswitch.stores.cassandra.bodies import CassandraBodies
 
 
 async def end_after(seconds, config, closes):

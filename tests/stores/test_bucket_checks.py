@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from yarl import URL
 
 from siteswitch.config import Secret
-from siteswitch.stores.s3 import S3Bodies
+from siteswitch.stores.s3.bodies import S3Bodies
 from siteswitch_lab.http import put_to_s3
 
 

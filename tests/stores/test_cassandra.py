@@ -16,9 +16,9 @@ from msgspec.structs import replace
 from siteswitch.config import Secret
 from siteswitch.payload import Payload
 from siteswitch.runtime.retry import persist
-from siteswitch.stores import cassandra
 from siteswitch.stores.base import StoreError
-from siteswitch.stores.cassandra import CassandraBodies
+from siteswitch.stores.cassandra import bodies as cassandra
+from siteswitch.stores.cassandra.bodies import CassandraBodies
 from siteswitch_lab.servers.cassandra import Cassandra
 
 

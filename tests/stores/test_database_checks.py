@@ -11,7 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from siteswitch.stores.base import NotSent, StoreError
-from siteswitch.stores.cassandra import CassandraBodies
+from siteswitch.stores.cassandra.bodies import CassandraBodies
 from siteswitch.stores.postgres import PostgresRows
 from siteswitch.stores.postgres.database import Database
 from siteswitch_lab.binaries import fetch_other

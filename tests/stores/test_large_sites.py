@@ -8,10 +8,11 @@ import pytest
 from msgspec.structs import replace
 
 from siteswitch.payload import Payload
-from siteswitch.stores import cassandra, s3_small
-from siteswitch.stores.cassandra import CassandraBodies
+from siteswitch.stores.cassandra import bodies as cassandra
+from siteswitch.stores.cassandra.bodies import CassandraBodies
 from siteswitch.stores.postgres import PostgresCasebook, PostgresRows
-from siteswitch.stores.s3 import S3Bodies
+from siteswitch.stores.s3 import small as s3_small
+from siteswitch.stores.s3.bodies import S3Bodies
 
 KEY = "page", "a"
 

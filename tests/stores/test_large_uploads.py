@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from siteswitch.payload import Payload
 from siteswitch.stores.base import StoreError
-from siteswitch.stores.s3 import S3Bodies
+from siteswitch.stores.s3.bodies import S3Bodies
 
 
 @contextlib.asynccontextmanager

@@ -11,12 +11,12 @@ import pytest
 from msgspec.structs import replace
 
 from siteswitch.payload import Payload
-from siteswitch.stores import s3_small
 from siteswitch.stores.base import NEAREST_BYTES
-from siteswitch.stores.cassandra import CassandraBodies
-from siteswitch.stores.cassandra_ring import Ring, token_of
+from siteswitch.stores.cassandra.bodies import CassandraBodies
+from siteswitch.stores.cassandra.ring import Ring, token_of
 from siteswitch.stores.object_names import name_of
-from siteswitch.stores.s3 import S3Bodies
+from siteswitch.stores.s3 import small as s3_small
+from siteswitch.stores.s3.bodies import S3Bodies
 
 NAMES = ["plain", "a b+c.png", "é/../%41?#", "\0", "ü" * 127, *("x" * length for length in range(1, 40))]
 

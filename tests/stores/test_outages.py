@@ -13,9 +13,9 @@ from siteswitch.payload import Payload
 from siteswitch.runtime.retry import persist
 from siteswitch.runtime.tasks import each
 from siteswitch.stores.base import StoreError
-from siteswitch.stores.cassandra import CassandraBodies
+from siteswitch.stores.cassandra.bodies import CassandraBodies
 from siteswitch.stores.connect import connect
-from siteswitch.stores.s3 import S3Bodies
+from siteswitch.stores.s3.bodies import S3Bodies
 from siteswitch_lab.lab import Lab
 
 

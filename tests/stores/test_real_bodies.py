@@ -11,11 +11,11 @@ from siteswitch.payload import Payload
 from siteswitch.protocol.keys import Body
 from siteswitch.runtime.retry import persist
 from siteswitch.runtime.tasks import each
+from siteswitch.site.wholeness import in_runs
 from siteswitch.stores.base import StoreError
-from siteswitch.stores.cassandra import CassandraBodies
+from siteswitch.stores.cassandra.bodies import CassandraBodies
 from siteswitch.stores.object_names import name_of
-from siteswitch.stores.s3 import S3Bodies
-from siteswitch.stores.wholeness import in_runs
+from siteswitch.stores.s3.bodies import S3Bodies
 
 
 @asynccontextmanager

@@ -13,11 +13,12 @@ from msgspec.structs import replace
 
 from siteswitch.payload import Payload
 from siteswitch.protocol.keys import Body, Revision
-from siteswitch.stores import s3, s3_listing
+from siteswitch.site.wholeness import flaws
 from siteswitch.stores.adopted_bucket import ExactBucket, Rejected
 from siteswitch.stores.base import Busy, Unreadable
-from siteswitch.stores.s3 import S3Bodies
-from siteswitch.stores.wholeness import flaws
+from siteswitch.stores.s3 import bodies as s3
+from siteswitch.stores.s3 import listing as s3_listing
+from siteswitch.stores.s3.bodies import S3Bodies
 from siteswitch_lab.http import put_to_s3
 
 

@@ -16,7 +16,7 @@ from siteswitch.stores.base import StoreError
 from siteswitch.stores.connect import connect
 from siteswitch.stores.postgres import PostgresRows
 from siteswitch.stores.postgres.database import Database
-from siteswitch.stores.s3 import S3Bodies
+from siteswitch.stores.s3.bodies import S3Bodies
 from siteswitch_lab.binaries import fetch_other
 from siteswitch_lab.servers.postgres import unprivileged
 

@@ -13,7 +13,7 @@ from siteswitch.config import Place, RowsConfig, Secret
 from siteswitch.runtime.retry import persist
 from siteswitch.stores.base import StoreError
 from siteswitch.stores.connect import connect
-from siteswitch.stores.valkey import ValkeyCache
+from siteswitch.stores.valkey.cache import ValkeyCache
 from siteswitch_lab.binaries import fetch_other
 
 
@@ -193,7 +193,7 @@ RELEASED_READER = """
 import asyncio, contextlib, sys
 from siteswitch.config import CacheConfig, Secret
 from siteswitch.stores.base import StoreError
-from siteswitch.stores.valkey import ValkeyCache
+from siteswitch.stores.valkey.cache import ValkeyCache
 
 async def fill():
     cache, key = ValkeyCache(CacheConfig([sys.argv[1]], Secret(sys.argv[2])), sys.argv[1]), ("page", "Lost")

@@ -12,7 +12,9 @@ from functools import partial
 from itertools import product, takewhile
 from typing import Any
 
-from siteswitch.auditor import tables, upkeep
+from siteswitch.adoption.following import upkeep as tables
+from siteswitch.adoption.following.transactions import share_keys
+from siteswitch.auditor import upkeep
 from siteswitch.auditor.sweep import Sweeper
 from siteswitch.protocol.journal import LANES
 from siteswitch.protocol.messages import Call
@@ -22,7 +24,6 @@ from siteswitch.protocol.messages.transfers import AwaitMarks, Fetch, FetchStran
 from siteswitch.protocol.naming import cache_node_name, shard_name
 from siteswitch.replication.follower import Follower, run_cache_node
 from siteswitch.replication.source import Sender
-from siteswitch.replication.transactions import share_keys
 from siteswitch.replication.trust import body_stores
 from siteswitch.replication.trust.watermarks import marks_at
 from siteswitch.runtime import clock

@@ -12,7 +12,7 @@ from functools import partial
 from msgspec import structs
 
 from siteswitch.config import ConfigError
-from siteswitch.guard.trial import write_each_kind
+from siteswitch.guard.write.trial import write_each_kind
 from siteswitch.protocol import readiness
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.journal import State, Store

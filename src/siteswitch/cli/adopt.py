@@ -43,9 +43,9 @@ def adopt(
         raise click.UsageError("Only --remove takes names. List what to adopt under [adopt] in the configuration.")
     import uvloop
 
-    from siteswitch.adoption import command
-    from siteswitch.adoption.job import Refusal
-    from siteswitch.adoption.record import recorded
+    from siteswitch.adoption.command import adopt as command
+    from siteswitch.adoption.command.job import Refusal
+    from siteswitch.adoption.command.record import recorded
     from siteswitch.guard.errors import GuardError
     from siteswitch.operations.run import Ended
     from siteswitch.runtime.faults import FAULTS

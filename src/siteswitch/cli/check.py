@@ -75,7 +75,7 @@ def _check_from_here(session: Session, silence: NoContact) -> tuple[list[Problem
     """So that the stores can be put in order before any node has been started."""
     import asyncio
 
-    from siteswitch.operations.survey import Survey
+    from siteswitch.operations.status.survey import Survey
     from siteswitch.site import programs
     from siteswitch.site.wiring import open_site
 

@@ -49,7 +49,7 @@ def serve(session: Session, name: str, data_dir: Path) -> None:
 @with_session
 def guard(session: Session, site: str, listen: str, plain: bool) -> None:
     """Serve the guard over HTTP, for applications in any language."""
-    from siteswitch.guard.http.service import serve
+    from siteswitch.frontends.http.service import serve
 
     serve(session.config, session.site("--site", site), listen, plain=plain)
 
@@ -76,7 +76,7 @@ def gateway(
     """Serve the adopted database and the files to an unchanged application, as PostgreSQL and S3 would."""
     if key_file and not cert_file:
         raise click.UsageError("--key-file needs --cert-file.")
-    from siteswitch.gateway.process import Addresses, run
+    from siteswitch.frontends.gateway.process import Addresses, run
 
     certificate = Tls(session.config.tls.ca_file, cert_file, key_file) if cert_file else None
     run(

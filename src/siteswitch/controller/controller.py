@@ -19,8 +19,8 @@ from siteswitch.operations.colleagues import CHANGES, Colleagues
 from siteswitch.operations.early_repair import repair_early
 from siteswitch.operations.run import Ended, Run, notable, site_running
 from siteswitch.operations.scrubbing import keep_repairing_damage
-from siteswitch.operations.status import Observer
-from siteswitch.operations.survey import Survey
+from siteswitch.operations.status.gathering import Observer
+from siteswitch.operations.status.survey import Survey
 from siteswitch.operations.verify import as_it_stands, verify_failovers
 from siteswitch.protocol import cases, operations, readiness
 from siteswitch.protocol.advice import advise
@@ -38,8 +38,8 @@ from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import persist, repeat
 from siteswitch.scrub.scrubber import is_compared
 from siteswitch.site import Site
+from siteswitch.site.wholeness import broken_links
 from siteswitch.stores.base import NotUpgraded, StoreError
-from siteswitch.stores.wholeness import broken_links
 
 _RUNS_KEPT = 200
 _LINKS_S = 3.0

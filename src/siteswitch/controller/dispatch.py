@@ -15,7 +15,7 @@ from siteswitch.operations.reconcile import reconcile
 from siteswitch.operations.rehearse import rehearse
 from siteswitch.operations.rejoin import rejoin
 from siteswitch.operations.run import Ended, Run
-from siteswitch.operations.status import Observer
+from siteswitch.operations.status.gathering import Observer
 from siteswitch.operations.switch import switch
 from siteswitch.protocol import operations
 from siteswitch.runtime.faults import FAULTS, in_plain_words

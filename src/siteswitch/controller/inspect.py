@@ -9,9 +9,9 @@ from siteswitch.protocol.versions import show
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
-from siteswitch.stores.lost_keys import lost_links, read_current
+from siteswitch.site.lost_keys import lost_links, read_current
+from siteswitch.site.wholeness import is_whole, with_broken_links
 from siteswitch.stores.sharded import Stores
-from siteswitch.stores.wholeness import is_whole, with_broken_links
 
 _STORE_S = 45.0
 """A first look at the other site's stores takes about 40 round trips, most of them to connect. A store that is silent

@@ -1,5 +1,7 @@
 """The library that an application uses for its reads and writes. docs/guard.md describes it."""
 
+from siteswitch.adoption.connections.transactions import Transaction
+from siteswitch.adoption.connections.views import View
 from siteswitch.config import Config, ConfigError
 from siteswitch.config import load as load_config
 from siteswitch.guard.errors import (
@@ -14,14 +16,12 @@ from siteswitch.guard.errors import (
     Unavailable,
     WrongSite,
 )
-from siteswitch.guard.found import Found
 from siteswitch.guard.guard import Guard, connect
-from siteswitch.guard.held import Form
-from siteswitch.guard.listing import Listed, Listing
+from siteswitch.guard.read.found import Found
+from siteswitch.guard.read.held import Form
+from siteswitch.guard.read.listing import Listed, Listing
 from siteswitch.guard.sync import SyncGuard, connect_sync
-from siteswitch.guard.transactions import Transaction
-from siteswitch.guard.views import View
-from siteswitch.guard.writes import Receipt
+from siteswitch.guard.write.writes import Receipt
 from siteswitch.payload import Payload
 from siteswitch.protocol.keys import Condition, Key
 from siteswitch.protocol.shares import Share

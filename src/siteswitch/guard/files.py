@@ -11,11 +11,11 @@ from functools import partial
 
 from siteswitch.guard.counting import counted
 from siteswitch.guard.errors import NotFound, Unavailable, asking_the_database
-from siteswitch.guard.found import Found
 from siteswitch.guard.guard import Guard
-from siteswitch.guard.listing import Listed, cursor_after
-from siteswitch.guard.lost import ListingStops
-from siteswitch.guard.reads import AS_FOUND
+from siteswitch.guard.read.found import Found
+from siteswitch.guard.read.listing import Listed, cursor_after
+from siteswitch.guard.read.lost import ListingStops
+from siteswitch.guard.read.reads import AS_FOUND
 from siteswitch.payload import Payload
 from siteswitch.protocol.keys import MAX_NAME_BYTES, Condition, Head, Key
 from siteswitch.protocol.objects import BLOCK_BYTES, DIGEST_BYTES, Description, described

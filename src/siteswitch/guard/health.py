@@ -16,7 +16,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from siteswitch.guard.errors import GuardError, InvalidRequest
-from siteswitch.guard.writes import Writer
+from siteswitch.guard.write.writes import Writer
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol import readiness
 from siteswitch.protocol.cases import Problem

@@ -27,9 +27,9 @@ from siteswitch.recovery.repair.rows import keep_rows
 from siteswitch.recovery.report.actors import with_actors
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.site import Site
-from siteswitch.stores.lost_keys import read_current
+from siteswitch.site.lost_keys import read_current
+from siteswitch.site.wholeness import load_body
 from siteswitch.stores.sharded import Stores
-from siteswitch.stores.wholeness import load_body
 
 _PULL_S = 3.0
 _MAKE_IT_FIT = "Put that right first: a column that is gone must be added back. Or use `--keep current`."

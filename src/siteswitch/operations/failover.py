@@ -11,7 +11,7 @@ from siteswitch.operations.backups import accept_old_databases, lost_journal, st
 from siteswitch.operations.moves import OPEN_S, await_scribe, expect_epoch, follow, start_over_if_unbegun
 from siteswitch.operations.report import Reporting, await_report
 from siteswitch.operations.run import Ended, Run, counted
-from siteswitch.operations.status import Observer
+from siteswitch.operations.status.gathering import Observer
 from siteswitch.protocol import cases, operations, quorum
 from siteswitch.protocol.election import Mandate, Refusal, Undecided
 from siteswitch.protocol.journal import State

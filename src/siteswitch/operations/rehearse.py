@@ -7,7 +7,7 @@ from siteswitch.operations.moves import MAX_PAUSE_S, follow
 from siteswitch.operations.pause import Fire
 from siteswitch.operations.run import Ended, Run, counted
 from siteswitch.operations.sample import compare_reads
-from siteswitch.operations.status import Observer
+from siteswitch.operations.status.gathering import Observer
 from siteswitch.protocol import operations
 from siteswitch.protocol.journal import State
 from siteswitch.protocol.messages.moves import Practise

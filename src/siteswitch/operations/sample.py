@@ -7,8 +7,8 @@ from siteswitch.protocol.keys import Head, Key
 from siteswitch.protocol.versions import Version, epoch_of, pack, sequence_of, show
 from siteswitch.runtime.tasks import each, together
 from siteswitch.site import Site
+from siteswitch.site.wholeness import is_whole
 from siteswitch.stores.sharded import Stores
-from siteswitch.stores.wholeness import is_whole
 
 _RUN = 8
 """How many neighbouring keys are taken from each starting point."""

@@ -7,7 +7,7 @@ from siteswitch.operations import trial
 from siteswitch.operations.moves import MAX_PAUSE_S, await_scribe, expect_epoch, follow, start_over_if_unbegun
 from siteswitch.operations.pause import Fire, Pause
 from siteswitch.operations.run import Ended, Run, counted
-from siteswitch.operations.status import Observer
+from siteswitch.operations.status.gathering import Observer
 from siteswitch.operations.turns import await_switch_here, wait_for_moves_away
 from siteswitch.protocol import cases, operations
 from siteswitch.protocol.journal import DURABLE, State, Store

@@ -12,7 +12,7 @@ from siteswitch.auditor.probes import LONGEST_S
 from siteswitch.network.calls import Unreachable
 from siteswitch.operations.moves import MAX_PAUSE_S, OPEN_S
 from siteswitch.operations.run import Ended, Run
-from siteswitch.operations.survey import Survey
+from siteswitch.operations.status.survey import Survey
 from siteswitch.protocol import operations, readiness
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.journal import State

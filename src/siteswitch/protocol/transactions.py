@@ -115,7 +115,7 @@ def is_row(key: Key) -> bool:
 
 
 def follows_a_delete(row: Revision) -> bool:
-    """Its transaction deleted the key, and then used it again. See `with_delete` in sql/adopted/carrying.sql."""
+    """Its transaction deleted the key, and then used it again. See `with_delete` in the tables' carrying.sql."""
     return is_row(row.key) and row.data.endswith(_ANEW)
 
 

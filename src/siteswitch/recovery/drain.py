@@ -12,6 +12,7 @@ from collections import Counter
 from collections.abc import Awaitable, Callable
 from functools import partial
 
+from siteswitch.adoption.following.transactions import Restarted, apply_transactions
 from siteswitch.protocol.journal import Intent, Lane, Store, whole_through
 from siteswitch.protocol.ledger import Batch, Ledger
 from siteswitch.protocol.messages.moves import Amount, Reach, Reached
@@ -22,7 +23,6 @@ from siteswitch.protocol.trust import Trust
 from siteswitch.protocol.versions import Version
 from siteswitch.replication.backlog import Backlogs
 from siteswitch.replication.tombstones import apply_tombstones, evictions_of, objects_of, undo_deletes
-from siteswitch.replication.transactions import Restarted, apply_transactions
 from siteswitch.replication.trust import watch
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS

@@ -12,11 +12,11 @@ from siteswitch.runtime.limiter import Priority
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.site.notices import doubt_keys
+from siteswitch.site.wholeness import Flaw, flaws, flaws_of_each, is_whole
 from siteswitch.stores.base import Garbage, Rows
 from siteswitch.stores.cell import Cell
 from siteswitch.stores.damage import record_damage
 from siteswitch.stores.sharded import Stores
-from siteswitch.stores.wholeness import Flaw, flaws, flaws_of_each, is_whole
 
 
 def body_size(write: Intent | Revision | Head | None) -> int:

@@ -14,10 +14,10 @@ from siteswitch.replication.source import Source
 from siteswitch.replication.tombstones import W, undeleted
 from siteswitch.replication.transfer import OnFailure, Wanted, copy
 from siteswitch.runtime.tasks import together
+from siteswitch.site.wholeness import flaws
 from siteswitch.stores.base import Bodies
 from siteswitch.stores.cell import Cell
 from siteswitch.stores.sharded import Stores
-from siteswitch.stores.wholeness import flaws
 
 
 async def restore_bodies(

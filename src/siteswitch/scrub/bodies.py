@@ -20,8 +20,8 @@ from siteswitch.scrub.compare import RANGES, Sampler
 from siteswitch.scrub.listing import has_stamps, take_inventory
 from siteswitch.scrub.pace import Pace
 from siteswitch.scrub.walk import Job, Walk, cursor_of, heads_of, key_of, outlined, pages
+from siteswitch.site.wholeness import flaws_of_each
 from siteswitch.stores.base import Outline, StoreError
-from siteswitch.stores.wholeness import flaws_of_each
 
 log = logging.getLogger(__name__)
 _READING = "reading "

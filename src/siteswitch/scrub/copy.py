@@ -38,11 +38,11 @@ from siteswitch.scrub.mend import can_fetch, fetch, mend
 from siteswitch.scrub.moot import moot_among
 from siteswitch.scrub.walk import Job, Unsettled, begin, operation_in_force, pages
 from siteswitch.site import Site
+from siteswitch.site.losses import pages_of_losses
+from siteswitch.site.snapshot import Snapshot
 from siteswitch.stores.base import Rows
 from siteswitch.stores.cell import Cell
-from siteswitch.stores.losses import pages_of_losses
 from siteswitch.stores.sharded import cache_name
-from siteswitch.stores.snapshot import Snapshot
 
 log = logging.getLogger(__name__)
 _PAGE = 5_000

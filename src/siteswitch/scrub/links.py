@@ -8,8 +8,8 @@ from siteswitch.protocol.keys import Head
 from siteswitch.replication.evict import evict_if_possible
 from siteswitch.scrub.pace import give_way
 from siteswitch.scrub.walk import Job, Walk, cursor_of, heads_of, key_of, outlined
+from siteswitch.site.wholeness import with_broken_links
 from siteswitch.stores.damage import record_damage
-from siteswitch.stores.wholeness import with_broken_links
 
 
 async def check_links(job: Job, cursor: str) -> Walk:

@@ -20,12 +20,12 @@ from siteswitch.runtime import clock
 from siteswitch.runtime.latest import Latest
 from siteswitch.runtime.tasks import regardless
 from siteswitch.site import Site
+from siteswitch.site.snapshot import Snapshot
 from siteswitch.site.trials import parts_of
 from siteswitch.stores.base import Rows, StoreError
 from siteswitch.stores.cell import Cell
 from siteswitch.stores.ownership import Owned, Ownership
 from siteswitch.stores.sharded import Stores
-from siteswitch.stores.snapshot import Snapshot
 
 _ASK_S = 0.5
 _NAMING_S = 2.0

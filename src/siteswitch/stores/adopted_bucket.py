@@ -22,8 +22,8 @@ from siteswitch.payload import CHUNK_BYTES, Payload
 from siteswitch.protocol.originals import Original, folder_of, source_of
 from siteswitch.stores.base import StoreError
 from siteswitch.stores.endpoints import Endpoints, failed
-from siteswitch.stores.s3_signing import NO_CONTENT, error_code, signed, tls_for
-from siteswitch.stores.s3_throttling import patiently
+from siteswitch.stores.s3.signing import NO_CONTENT, error_code, signed, tls_for
+from siteswitch.stores.s3.throttling import patiently
 
 _PAGE = 1000
 _IRREGULAR = re.compile(r"(^|/)\.{0,2}(/|\Z)|[\x00-\x1f\x7f]")

@@ -41,7 +41,7 @@ def connect(place: Place, *, far: bool = False) -> SiteStores:
     """Opens nothing: each adapter connects on first use, and again after a failure. `far` is across the link."""
     bodies: dict[BodyStore, Bodies] = {}
     if place.content:
-        bodies["content"] = _adapter("bodies", place.content, "cassandra:CassandraBodies")(place.content)
+        bodies["content"] = _adapter("bodies", place.content, "cassandra.bodies:CassandraBodies")(place.content)
     if place.blobs:
         shared = _bucket(place.blobs)
         by_shard = [_bucket(shard.blobs) if shard.blobs else shared for shard in place.rows]
@@ -58,7 +58,7 @@ def connect(place: Place, *, far: bool = False) -> SiteStores:
 
 
 def _bucket(config: BlobsConfig) -> Any:
-    return _adapter("bodies", config, "s3:S3Bodies")(config)
+    return _adapter("bodies", config, "s3.bodies:S3Bodies")(config)
 
 
 def _shard(config: RowsConfig, number: int, of: int) -> Any:
@@ -72,7 +72,7 @@ def _casebook(config: RowsConfig, rows: Rows, shards: int) -> Any:
 
 
 def _cache(config: CacheConfig, node: str, far: bool) -> Any:
-    adapter = _adapter("cache", config, "valkey:ValkeyCache")
+    adapter = _adapter("cache", config, "valkey.cache:ValkeyCache")
     return adapter(config, node) if config.adapter else adapter(config, node, far)
 
 

@@ -18,7 +18,7 @@ from siteswitch.stores.connect import SiteStores
 from siteswitch.stores.limited import narrowest
 
 if TYPE_CHECKING:
-    from siteswitch.stores.postgres.tables import Tables
+    from siteswitch.adoption.tables.database import Tables
 
 T = TypeVar("T")
 R = TypeVar("R")

@@ -15,7 +15,7 @@ import uvloop
 from siteswitch import config
 from siteswitch.guard.errors import OutcomeUnknown, Refused
 from siteswitch.guard.lease import Lease
-from siteswitch.guard.writes import Writer
+from siteswitch.guard.write.writes import Writer
 from siteswitch.network.caller import TlsNetwork
 from siteswitch.payload import Payload
 from siteswitch.protocol import paces

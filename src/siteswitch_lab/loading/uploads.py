@@ -9,7 +9,7 @@ from siteswitch import config
 from siteswitch.runtime.retry import persist
 from siteswitch.runtime.tasks import each, together
 from siteswitch.stores.base import Bodies
-from siteswitch.stores.cassandra import CassandraBodies
+from siteswitch.stores.cassandra.bodies import CassandraBodies
 from siteswitch.stores.connect import SiteStores
 from siteswitch_lab.configs import few_of
 from siteswitch_lab.errors import LabError

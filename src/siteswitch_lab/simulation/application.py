@@ -5,7 +5,8 @@ import contextlib
 import random
 from collections.abc import Iterator, Sequence
 
-from siteswitch.guard import OutcomeUnknown, Refused, carrying
+from siteswitch.adoption.connections import carrying
+from siteswitch.guard import OutcomeUnknown, Refused
 from siteswitch.protocol.cases import LOST, newest_by_key
 from siteswitch.protocol.holes import is_hole
 from siteswitch.protocol.keys import Key, Revision

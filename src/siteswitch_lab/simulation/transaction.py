@@ -4,7 +4,8 @@ import asyncio
 from dataclasses import dataclass, field
 from typing import Any, Literal
 
-from siteswitch.guard import OutcomeUnknown, Refused, carrying
+from siteswitch.adoption.connections import carrying
+from siteswitch.guard import OutcomeUnknown, Refused
 from siteswitch.protocol.keys import Key, Revision
 from siteswitch.protocol.versions import NEWER_THAN_ANY, Version
 from siteswitch.stores.base import Floors

@@ -25,9 +25,9 @@ from siteswitch.replication.trust.watermarks import NO_HEADWAY_S, has_set_aside
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import Fault
 from siteswitch.site import Site
+from siteswitch.site.losses import pages_of_losses
 from siteswitch.stores.base import Rows, StoreError
 from siteswitch.stores.cell import Cell
-from siteswitch.stores.losses import pages_of_losses
 
 _PAGE = 5_000
 

@@ -16,10 +16,10 @@ from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.tasks import regardless
 from siteswitch.site import Site
+from siteswitch.site.losses import pages_of_losses
+from siteswitch.site.snapshot import Snapshot
 from siteswitch.stores.base import Rows
 from siteswitch.stores.cell import Cell
-from siteswitch.stores.losses import pages_of_losses
-from siteswitch.stores.snapshot import Snapshot
 
 _PAGE = 5_000
 _UNPROMPTED_S = 300.0

@@ -13,8 +13,8 @@ from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import Version
 from siteswitch.replication.parcels import carries, keep_stranded, never_safe
 from siteswitch.site import Site
+from siteswitch.site.losses import pages_of_losses
 from siteswitch.stores.cell import Cell
-from siteswitch.stores.losses import pages_of_losses
 
 _PAGE = 500
 

@@ -10,7 +10,7 @@ from siteswitch.replication.source import CellSource
 from siteswitch.replication.transfer import Wanted, copy
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
-from siteswitch.stores.losses import pages_of_losses
+from siteswitch.site.losses import pages_of_losses
 from siteswitch.stores.sharded import Stores
 
 _PAGE = 1_000

@@ -20,10 +20,10 @@ from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.limiter import Priority
 from siteswitch.runtime.tasks import each
 from siteswitch.runtime.window import each_by_size
+from siteswitch.site.wholeness import is_whole
 from siteswitch.stores.base import Rows
 from siteswitch.stores.damage import record_damage
 from siteswitch.stores.sharded import Stores
-from siteswitch.stores.wholeness import is_whole
 
 _AT_ONCE = 200
 

@@ -9,8 +9,8 @@ from siteswitch.protocol.keys import Head, Key, Link, Write
 from siteswitch.protocol.requests import relinking
 from siteswitch.recovery.repair.means import Means, over
 from siteswitch.recovery.repair.page import Repaired, repair_keys
+from siteswitch.site.wholeness import dead_links, unmet_links
 from siteswitch.stores.sharded import Stores
-from siteswitch.stores.wholeness import dead_links, unmet_links
 
 
 async def unlink(means: Means, findings: Sequence[Finding]) -> Repaired:

@@ -16,10 +16,10 @@ from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import batches
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.tasks import Signal, each, together
+from siteswitch.site.lost_keys import lost_links
+from siteswitch.site.wholeness import dead_links, unmet_links, verified
 from siteswitch.stores.cell import Cell
-from siteswitch.stores.lost_keys import lost_links
 from siteswitch.stores.sharded import Stores
-from siteswitch.stores.wholeness import dead_links, unmet_links, verified
 
 _MOST_WAITING = 100_000
 _PAGE, _PAGES_AT_ONCE = 2_000, 3

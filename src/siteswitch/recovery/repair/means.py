@@ -13,7 +13,7 @@ from msgspec import structs
 from siteswitch.config import BodyStore
 from siteswitch.guard.errors import ConditionFailed, GuardError, Overtaken, WrongSite
 from siteswitch.guard.lease import Lease
-from siteswitch.guard.writes import Receipt, Writer
+from siteswitch.guard.write.writes import Receipt, Writer
 from siteswitch.payload import Payload
 from siteswitch.protocol.basis import intent_of
 from siteswitch.protocol.journal import UNCONFIRMED, Intent
@@ -27,10 +27,10 @@ from siteswitch.replication.source import stranded_at_peer
 from siteswitch.runtime.batcher import Batcher, runs_of
 from siteswitch.runtime.tasks import Tasks, together
 from siteswitch.site import Site
+from siteswitch.site.wholeness import load_body
 from siteswitch.stores.base import Rows, Unreadable
 from siteswitch.stores.limited import share_of
 from siteswitch.stores.sharded import Stores
-from siteswitch.stores.wholeness import load_body
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")

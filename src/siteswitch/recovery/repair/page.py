@@ -18,7 +18,7 @@ from siteswitch.recovery.repair.means import Means
 from siteswitch.recovery.repair.removals import remove_given_up
 from siteswitch.recovery.repair.stranded import Replay, replay_write, settle_lost
 from siteswitch.site import Site
-from siteswitch.stores.snapshot import Snapshot
+from siteswitch.site.snapshot import Snapshot
 
 _RESTORED, _REPLACED = Ending("restored"), Ending("removed", REPLACED)
 

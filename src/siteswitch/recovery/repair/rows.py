@@ -9,10 +9,10 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from siteswitch.guard import transactions
-from siteswitch.guard.carrying import Transactions
+from siteswitch.adoption.connections import transactions
+from siteswitch.adoption.connections.carrying import Transactions
 from siteswitch.guard.errors import ConditionFailed
-from siteswitch.guard.writes import Writer
+from siteswitch.guard.write.writes import Writer
 from siteswitch.protocol.cases import Finding, newest_by_key
 from siteswitch.protocol.findings import OPEN, Ending, conflict_over, end
 from siteswitch.protocol.holes import is_hole

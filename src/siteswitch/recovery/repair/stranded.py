@@ -11,7 +11,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from siteswitch.guard.errors import ConditionFailed
-from siteswitch.guard.writes import Receipt
+from siteswitch.guard.write.writes import Receipt
 from siteswitch.payload import Payload
 from siteswitch.protocol import lost_writes, repair
 from siteswitch.protocol.cases import Finding

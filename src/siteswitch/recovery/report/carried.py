@@ -20,8 +20,8 @@ from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.limiter import Priority
 from siteswitch.runtime.tasks import Signal, Tasks, together
 from siteswitch.site import Site
+from siteswitch.site.wholeness import Flaw, flaws
 from siteswitch.stores.cell import Cell
-from siteswitch.stores.wholeness import Flaw, flaws
 
 T = TypeVar("T")
 _PAGE, _PAGES_AT_ONCE = {"content": 200, "blobs": 10}, 4

@@ -20,8 +20,8 @@ from siteswitch.replication.parcels import restore
 from siteswitch.runtime.limiter import Priority
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
+from siteswitch.site.wholeness import Flaw, flaws, verified, with_broken_links
 from siteswitch.stores.base import Bodies, Rows
-from siteswitch.stores.wholeness import Flaw, flaws, verified, with_broken_links
 
 _SAMPLE = 30
 

@@ -14,7 +14,7 @@ from siteswitch.protocol.versions import Version, epoch_of, sequence_of
 from siteswitch.runtime.batcher import batches
 from siteswitch.runtime.tasks import chained
 from siteswitch.site import Site
-from siteswitch.stores.losses import pages_of_losses
+from siteswitch.site.losses import pages_of_losses
 
 PAGE = 1_500
 _PACE_S = 0.02

@@ -11,6 +11,7 @@ from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
+from siteswitch.adoption.following.adoptions import expect_generation, take_numbers
 from siteswitch.config import BodyStore
 from siteswitch.protocol.journal import Lane, State, Store
 from siteswitch.protocol.messages.scribes import Announce
@@ -24,7 +25,6 @@ from siteswitch.protocol.trust import (
     is_admitted,
 )
 from siteswitch.protocol.versions import Version
-from siteswitch.replication.adoptions import expect_generation, take_numbers
 from siteswitch.replication.trust.commits import CommitSearch
 from siteswitch.runtime.faults import Fault
 from siteswitch.runtime.tasks import together

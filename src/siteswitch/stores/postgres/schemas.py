@@ -15,6 +15,7 @@ import hashlib
 import itertools
 import re
 from importlib import metadata, resources
+from importlib.resources.abc import Traversable
 
 _SQL = resources.files(__package__) / "sql"
 _STATEMENT = re.compile(r"^(?=(?:CREATE|ALTER|INSERT|DROP|GRANT|REVOKE) )", re.MULTILINE)
@@ -22,8 +23,8 @@ _TABLE = re.compile(r"^CREATE TABLE (\w+)", re.MULTILINE)
 _REPLACEABLE = re.compile(r"CREATE (?=FUNCTION|PROCEDURE|VIEW)")
 
 
-def script(*names: str) -> str:
-    return "\n".join((_SQL / f"{name}.sql").read_text(encoding="utf-8") for name in names)
+def script(*names: str, folder: Traversable = _SQL) -> str:
+    return "\n".join((folder / f"{name}.sql").read_text(encoding="utf-8") for name in names)
 
 
 @functools.cache

@@ -7,7 +7,7 @@ from siteswitch.payload import Payload
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.versions import Version
 from siteswitch.stores.base import ObjectId
-from siteswitch.stores.cassandra_timestamps import PLAIN, removal_above
+from siteswitch.stores.cassandra.timestamps import PLAIN, removal_above
 from siteswitch.stores.object_names import name_of
 
 _PAGE = 200

@@ -1,0 +1,1 @@
+"""`siteswitch adopt`, a step to a file."""

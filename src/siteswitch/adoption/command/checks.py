@@ -1,0 +1,63 @@
+"""Which tables the configuration names, and whether they can be adopted."""
+
+from functools import partial
+
+from siteswitch.adoption.command.job import Job, Refusal, patiently
+from siteswitch.protocol.layouts import Adopted, Table, differences, is_left_out, obstacles
+from siteswitch.protocol.transactions import TABLE, table_of
+
+
+def _was_receiving(standby: Adopted) -> bool:
+    """Its first copy has ended, or it has not and the other site is the source."""
+    return standby.is_complete or (standby.enforced and not standby.whole)
+
+
+async def chosen_tables(job: Job, *, both: bool, adding_keys: bool = False) -> dict[str, dict[str, Table]]:
+    """By site, and then by name. Tables that were adopted before stay chosen."""
+    site, patterns = job.site, job.site.config.adopt.patterns
+    layouts = {
+        name: await patiently(at.layout) for name, at in reversed(job.sites.items()) if both or name == site.name
+    }
+    for layout in layouts.values() if adding_keys else ():
+        layout.tables = {name: table.but_for_added_key() for name, table in layout.tables.items()}
+    ours, theirs = layouts[site.name], layouts[site.peer_name].adopted if site.peer_name in layouts else {}
+    problems = [
+        f"No table at {site.name} matches `{pattern}`. Correct `adopt.tables`."
+        for pattern in site.config.adopt.tables
+        if not ours.matching([pattern])
+    ]
+    names = ours.matching(patterns)
+    for kind, adopted in ours.adopted.items():
+        if kind.startswith(TABLE):
+            if (name := table_of(kind)) in ours.tables and ours.tables[name].oid == adopted.oid:
+                names.add(name)
+            elif adopted.oid is None and kind in theirs and _was_receiving(theirs[kind]) and not adopted.whole:
+                if name in ours.tables:  # The writer was restored to before its adoption, and is to take it up again.
+                    names.add(name)
+                else:
+                    problems.append(f"{site.name} has no table {name}. Run the application's migrations there.")
+            elif adopted.oid is None and not adopted.whole:
+                fix = f"Switch back to {site.peer_name}, or run `adopt --remove {name}`."
+                problems.append(f"{site.name} writes, and has no copy of {name}. {fix}")
+            else:
+                problems.append(f"{name} was dropped, renamed or half removed. Run `adopt --remove {name}`.")
+    for name in sorted(names):
+        if is_left_out(name, patterns):
+            problems.append(f"{name} is in `adopt.leave_out`. Take it out of there, or run `adopt --remove {name}`.")
+        if (left := theirs.get(TABLE + name)) and left.oid is None and left.whole and TABLE + name not in ours.adopted:
+            problems.append(f"{name} is half removed at {site.peer_name}. Run `adopt --remove {name}`.")
+        problems += [*obstacles(ours.tables[name], names, ours.released), *differences(name, layouts)]
+    if problems:
+        raise Refusal(*problems)
+    chosen = {at: {name: layout.tables[name] for name in sorted(names)} for at, layout in layouts.items()}
+    await _expect_rights(job, chosen)
+    return chosen
+
+
+async def _expect_rights(job: Job, chosen: dict[str, dict[str, Table]]) -> None:
+    problems = []
+    for at, tables in job.sites.items():
+        grants = await patiently(partial(tables.needed_grants, [table.oid for table in chosen.get(at, {}).values()]))
+        problems += [f"At {at}, have a superuser run {grant}." for grant in grants]
+    if problems:
+        raise Refusal(*problems)

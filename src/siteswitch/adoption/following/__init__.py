@@ -1,0 +1,1 @@
+"""What auditors do for adopted tables as they follow the journal."""

@@ -1,0 +1,156 @@
+"""Keeps a database's adoptions in step with the journal's record of them, and with the other site's database."""
+
+import json
+import logging
+from collections.abc import Sequence
+
+from siteswitch.adoption.tables.database import Tables
+from siteswitch.protocol.journal import Intent, State
+from siteswitch.protocol.layouts import Layout, differences
+from siteswitch.protocol.messages.scribes import NoteTables
+from siteswitch.protocol.transactions import TABLE, is_row
+from siteswitch.protocol.versions import Version
+from siteswitch.runtime.retry import persist
+from siteswitch.site import Site
+from siteswitch.stores.base import StoreError
+from siteswitch.stores.sharded import Stores
+
+log = logging.getLogger(__name__)
+_WHOLE_S = 30.0
+
+
+async def expect_generation(stores: Stores, state: State) -> None:
+    """Call it before a database may serve that has restarted, or whose site has been away."""
+    if state.adoptions.generation and (tables := stores.tables()):
+        await tables.expect_generation(state.adoptions.generation)
+
+
+async def distrust_migrated(site: Site, state: State) -> None:
+    """Call it before a failover promotes the standby, which must serve nothing that no writer has committed."""
+    if (tables := site.stores.tables()) and await tables.is_upgraded():
+        changed = state.adoptions.changed
+        await tables.call("distrust_rekeyed", [kind for kind, rekeyed in changed.items() if rekeyed])
+        await tables.distrust_drafts(list(changed), site.config.adopt.patterns)
+        await tables.drop_drafts()
+        await tables.call("take_numbers", json.dumps(state.adoptions.numbers))
+
+
+async def announce(site: Site, tables: Tables) -> None:
+    """Makes the journal say what the writer's database does. A failover's report still needs what it said before."""
+    state = site.journal.state
+    changed, generation = await tables.changed(), await tables.generation()
+    known = state.adoptions
+    if state.promoted and (rekeyed := [kind for kind, new in changed.items() if new]):
+        await tables.call("note_lead", rekeyed)
+    verified = [] if state.failover else [kind for kind in known.changed if kind not in changed]
+    if generation > known.generation or verified or known.news(changed):
+        await site.journal.amend(NoteTables(site.name, generation, changed, verified))
+
+
+def _peer_tables(site: Site) -> Tables | None:
+    return site.peer.tables() if site.journal.state.sites[site.peer_name].standing in ("member", "rejoining") else None
+
+
+async def take_numbers(site: Site) -> None:
+    """A database that has gone backwards gets no row back that has since been deleted, and so not its number."""
+    if (own := site.stores.tables()) and (theirs := _peer_tables(site)) and await own.installed():
+        await own.take_numbers(theirs)
+
+
+async def follow_numbers(site: Site, tables: Tables) -> None:
+    """The journal keeps a sequence's number until the standby has it."""
+    state = site.journal.state
+    if (numbers := state.adoptions.numbers) and state.writer != site.name and await tables.is_upgraded():
+        await tables.call("take_numbers", json.dumps(numbers))
+        await site.journal.amend(NoteTables(site.name, taken=numbers))
+    await take_numbers(site)
+
+
+async def take_final_numbers(site: Site) -> None:
+    """For a switch, once the old writer is fenced. A sequence can move with no change to its table, as by `setval`."""
+    if (own := site.stores.tables()) and (theirs := _peer_tables(site)) and await own.is_upgraded():
+        await own.call("take_numbers", await theirs.call("all_numbers"))
+
+
+async def unreleased(sites: Sequence[Stores], intents: Sequence[Intent]) -> Sequence[Intent]:
+    """Less the rows of adoptions that have ended. They were forgotten on purpose, and are not lost."""
+    for stores in sites if any(is_row(intent.key) for intent in intents) else ():
+        releases = await tables.releases() if (tables := stores.tables()) else {}
+        intents = [one for one in intents if not is_row(one.key) or one.version > releases.get(one.key[0], 0)]
+    return intents
+
+
+async def catch_up(site: Site, own: Tables) -> None:
+    """Gives a restored database the other site's adoptions. What would take a guess is left for `adopt`."""
+    due, theirs = site.journal.state.adoptions.generation, _peer_tables(site)
+    if not due or await own.generation() >= due:
+        return
+    await own.expect_generation(due)
+    if theirs and await theirs.generation() >= due:
+        async with own.turn(alone=True):
+            if await own.generation() < due:
+                await _follow(site, own, theirs)
+
+
+async def _follow(site: Site, own: Tables, theirs: Tables) -> None:
+    generation = await theirs.generation()
+    wanted = await theirs.layout()
+    if wanted.protected and not any(one.whole for one in (await own.adopted()).values()):
+        return  # It was lost, or is from before any adoption. The operator is to create its tables, or has filled them.
+    await site.journal.survey()
+    await await_rows(site, own, site.journal.tip.last, _WHOLE_S)
+    log.warning("the database was restored to before a table was adopted or let go, and is catching up with that")
+    await follow_releases(own, theirs)
+    if await own.installed():
+        await own.set_patterns(wanted.patterns)
+        for name in sorted(wanted.protected):
+            await _adopt_again(site, own, name, wanted)
+        if not await own.adopted() and not await theirs.installed():
+            await own.uninstall()
+    await own.set_generation(generation)
+
+
+async def await_rows(site: Site, tables: Tables, version: Version, patience_s: float) -> None:
+    """Until the database has been checked since it last started, and holds every row up to that version."""
+
+    async def look() -> None:
+        marks, floors = await site.stores.marks(), (await tables.standing()).floors
+        if min(floors.tombstones, floors.rows, marks["rows"]) < version:
+            raise StoreError(f"{site.name}'s database is still catching up")
+
+    await persist(look, patience_s)
+
+
+async def follow_releases(own: Tables, theirs: Tables) -> None:
+    """Ends the adoptions that the other site has ended, and forgets their revisions."""
+    releases, adopted = await theirs.releases(), await theirs.adopted()
+    if not await own.installed():
+        await own.note_releases(releases)
+        return
+    for kind, version in releases.items():
+        replaced = kind in adopted and adopted[kind].is_complete
+        if replaced and not kind.startswith(TABLE):  # A bucket's keys are kept from one adoption to the next.
+            await own.note_releases({kind: version})
+        await own.call("catch_up_release", kind, version, replaced, timeout_s=3600)
+        after = ""
+        while after := await own.call("forget_through", kind, version, after, 1_000):
+            pass
+
+
+async def _adopt_again(site: Site, own: Tables, name: str, wanted: Layout) -> None:
+    kind = TABLE + name
+    if (mine := (await own.adopted()).get(kind)) and mine.enforced and mine.whole:
+        return
+    await own.expect_copy(kind, observed_too=True)
+    layout = await own.layout()
+    if (
+        wanted.adopted[kind].is_complete
+        and name not in wanted.changed
+        and not any(differences(name, {site.name: layout, site.peer_name: wanted}))
+        and await own.call(
+            "take_if_empty", str(layout.tables[name].oid), kind, site.config.parity_of(site.name), timeout_s=3600
+        )
+    ):
+        await own.fill(kind)
+        await take_numbers(site)
+        await own.mark_whole(kind)

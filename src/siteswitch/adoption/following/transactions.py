@@ -1,0 +1,92 @@
+"""Applies the transactions of adopted tables from the journal: each one whole, and in the journal's order."""
+
+import contextlib
+from collections.abc import Sequence
+
+from siteswitch.adoption.following.adoptions import take_numbers
+from siteswitch.protocol.holes import as_hole
+from siteswitch.protocol.journal import Intent
+from siteswitch.protocol.keys import Revision
+from siteswitch.protocol.transactions import Carried, rows_of
+from siteswitch.protocol.versions import Version
+from siteswitch.replication.trust import watch
+from siteswitch.runtime import sealing
+from siteswitch.runtime.faults import FAULTS
+from siteswitch.site import Site
+from siteswitch.stores.base import StoreError
+from siteswitch.stores.carrying import can_carry, carrying
+
+
+class Restarted(StoreError):
+    """The database may lack transactions that it was given, so the work must begin again from its stored mark."""
+
+
+async def apply_transactions(
+    site: Site, transactions: Sequence[Carried], life: str, above: Version = 0
+) -> list[Intent]:
+    """Calls must not overlap. Those up to `above`, and all before these, are known to be here in this `life` of the
+    database. In any other life that is not known, so it raises `Restarted` rather than apply one.
+
+    Returns the rows that are not here and whose values have left the journal. Both sites had verified those, so only a
+    database that has gone backwards lacks any, or a site that was given up on.
+    """
+    transactions = [one for one in transactions if one.intent.version > above]
+    if not transactions:
+        return []
+    store, rows = carrying(site.stores), [rows_of(one.intent) for one in transactions]
+    held = await site.stores.holds([(row.key, row.version) for some in rows for row in some])
+    if len(held) == sum(map(len, rows)):
+        return []
+    keys, revisions, lacking = await store.sealing_keys(), list[Revision](), list[Intent]()
+    for one, its_rows in zip(transactions, rows, strict=True):
+        if missing := [row for row in its_rows if row.version not in held]:
+            if values := sealing.unseal(keys, one.intent.names, one.sealed):
+                revisions += [Revision(row.key, row.version, row.deleted, values[row.part - 1]) for row in missing]
+            else:
+                lacking += [row if row.deleted else as_hole(row) for row in missing]
+    if lacking:
+        await _stop_serving(site, lacking, through=max(some[-1].version for some in rows))
+    if not await store.apply_whole(revisions, life):
+        raise Restarted("the database has restarted, and may have lost earlier transactions")
+    if lacking:
+        await take_numbers(site)
+    return lacking
+
+
+async def _stop_serving(site: Site, lacking: Sequence[Intent], through: Version) -> None:
+    """The database will get these rows one by one, or not at all. Its marks need not show that it has gone backwards,
+    for it may lack only the sealing key. So it is made to owe these transactions before any part of them is applied."""
+    rows = site.stores.rows[0]
+    if max(row.version for row in lacking) > (record := await rows.record()).mark("rows"):
+        await watch.owe(rows, record, through)
+
+
+async def share_keys(site: Site, shard: int = 0) -> None:
+    """Gives this site the other's sealing keys. The writer makes the first, which both have before either uses it.
+
+    That goes for a fenced site too, since a failover may choose it before it has rejoined. But if a failover came
+    before the first key, as under release 0.3.0, nothing waits for that site. It gets the key once it answers.
+    """
+    if not can_carry(site.stores):
+        return
+    own, theirs, state = carrying(site.stores, shard), carrying(site.peer, shard), site.journal.state
+    standing = state.sites[site.peer_name].standing
+    if standing == "fenced" and (key := sealing.agreed(keys := await own.sealing_keys())):
+        if not sealing.is_shared(keys):
+            with contextlib.suppress(*FAULTS):
+                await theirs.sealing_keys([key])
+                await own.sealing_keys([sealing.delivered(key)])
+        return
+    beside = standing != "abandoned"
+    try:
+        held = await theirs.sealing_keys() if beside else []
+    except FAULTS:
+        if standing != "fenced":
+            raise
+        beside, held = False, []
+    keys = await own.sealing_keys(held)
+    if (key := sealing.agreed(keys)) in held and not sealing.is_shared(keys):
+        await own.sealing_keys([sealing.delivered(key)])
+    if not sealing.agreed(keys) and state.writer == site.name:
+        await own.sealing_keys([sealing.offered(key := sealing.new_key())])
+        await own.sealing_keys(await theirs.sealing_keys([key]) if beside else [key, sealing.made_alone(key)])

@@ -1,0 +1,121 @@
+"""Accepts PostgreSQL's clients, agrees on TLS with each, and gives it a session."""
+
+import asyncio
+import logging
+import socket
+import ssl
+import struct
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+from typing import Any
+
+from siteswitch.frontends.gateway.connection import Connection, End
+from siteswitch.frontends.gateway.database import ASK_FOR_TLS
+from siteswitch.frontends.gateway.sql.host import Host
+from siteswitch.frontends.gateway.sql.login import CANCEL_CODE
+from siteswitch.frontends.gateway.sql.wire import Fatal
+from siteswitch.guard.guard import CLOSING_S
+from siteswitch.runtime.keepalive import keep_alive
+from siteswitch.runtime.retry import repeat
+from siteswitch.runtime.tasks import Tasks
+
+log = logging.getLogger(__name__)
+
+_ASK_FOR_GSSAPI = struct.pack("!ihh", 8, 1234, 5680)
+_LOGIN_S = 30.0
+_STOPPING_S = 5.0
+_LOOK_S = 0.5
+
+
+class Listener:
+    def __init__(
+        self, listening: socket.socket, tls: ssl.SSLContext | None, host: Callable[["Listener", End], Host]
+    ) -> None:
+        """With `tls`, no client may log in without it."""
+        self.tls, self._listening, self._host = tls, listening, partial(host, self)
+        self.connections: set[Connection] = set()
+        self._tasks = Tasks()
+        listening.setblocking(False)
+        self._accepting = self._tasks.spawn(self._accept())
+        self._tasks.spawn(repeat("leaving a deposed primary", self._leave_deposed, _LOOK_S))
+
+    async def _leave_deposed(self) -> None:
+        for connection in self.connections:
+            connection.leave_if_deposed()
+
+    def is_committing(self, cancel_key: bytes) -> bool:
+        sessions = (connection.session for connection in self.connections)
+        return any(session.channel.committing and session.cancel_key == cancel_key for session in sessions)
+
+    async def close(self) -> None:
+        """Statements get a moment to end, and commits as long as the guard would give them."""
+        self._tasks.cancel()
+        await asyncio.wait([self._accepting])
+        self._listening.close()
+        for connection in self.connections:
+            connection.session.stop()
+            connection.act()
+        for seconds in (_STOPPING_S, CLOSING_S):
+            if self.connections:
+                await asyncio.wait([connection.ended for connection in self.connections], timeout=seconds)
+            for connection in self.connections:
+                if not connection.session.channel.committing:
+                    connection.hang_up()
+
+    async def _accept(self) -> None:
+        while True:
+            try:
+                link, _ = await asyncio.get_running_loop().sock_accept(self._listening)
+            except OSError as error:
+                log.warning("cannot accept a client: %s", error)
+                await asyncio.sleep(0.1)
+            else:
+                self._tasks.spawn(self._welcome(link))
+
+    async def _welcome(self, link: socket.socket) -> None:
+        loop = asyncio.get_running_loop()
+        with link, suppress(OSError):
+            link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            async with asyncio.timeout(_LOGIN_S):
+                head = await self._negotiate(link)
+                connection = Connection(self._host)
+                connection.session.from_client(head)
+                secured: dict[str, Any] = {} if head else {"ssl": self.tls}
+                transport, _ = await loop.connect_accepted_socket(lambda: connection.client, link.dup(), **secured)
+            self.connections.add(connection)
+            deadline = loop.call_later(_LOGIN_S, _expect_login, connection)
+            connection.ended.add_done_callback(lambda _: deadline.cancel())
+            connection.ended.add_done_callback(lambda _: self.connections.remove(connection))
+            if not transport.is_closing():
+                keep_alive(transport)
+
+    async def _negotiate(self, link: socket.socket) -> bytes:
+        """Returns the beginning of the first packet, or nothing if TLS follows.
+
+        It never reads ahead, so no byte that was sent in clear can pass for part of an encrypted session.
+        """
+        loop = asyncio.get_running_loop()
+        for _ in range(3):
+            head = b""
+            while len(head) < len(ASK_FOR_TLS):
+                if not (more := await loop.sock_recv(link, len(ASK_FOR_TLS) - len(head))):
+                    raise ConnectionError
+                head += more
+            if head == ASK_FOR_TLS and self.tls:
+                await loop.sock_sendall(link, b"S")
+                return b""
+            if head in (ASK_FOR_TLS, _ASK_FOR_GSSAPI):
+                await loop.sock_sendall(link, b"N")
+            elif not self.tls or head[4:] == CANCEL_CODE:  # Most drivers cancel in clear.
+                return head
+            else:
+                await loop.sock_sendall(link, Fatal("28000", "This gateway needs TLS. Set `sslmode`.").reply)
+                await loop.sock_recv(link, 1 << 16)  # To close with that unread would reset the connection.
+                break
+        raise ConnectionError
+
+
+def _expect_login(connection: Connection) -> None:
+    if connection.session.cancel_key is None:
+        connection.hang_up()

@@ -1,0 +1,128 @@
+"""Runs one gateway, with one guard."""
+
+import asyncio
+import gc
+import ipaddress
+import logging
+import secrets
+import signal
+import socket
+import ssl
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import AsyncExitStack, asynccontextmanager
+from functools import partial
+from typing import NamedTuple
+
+import uvloop
+from aiohttp import web
+
+from siteswitch.adoption.tables.database import Tables
+from siteswitch.config import Config, ConfigError, Tls, split_address
+from siteswitch.frontends.gateway.cache import CacheEmptyingGuard
+from siteswitch.frontends.gateway.guarded import Guarded
+from siteswitch.frontends.gateway.listener import Listener
+from siteswitch.frontends.gateway.migrations import Drafting
+from siteswitch.frontends.gateway.s3.operations import Operations
+from siteswitch.frontends.gateway.s3.service import Service
+from siteswitch.frontends.gateway.s3.signatures import Signatures
+from siteswitch.frontends.http.problems import Problem
+from siteswitch.frontends.http.server import Front
+from siteswitch.guard import Guard, WrongSite
+from siteswitch.network.https import server_tls
+from siteswitch.network.request_log import request_log
+from siteswitch.network.rotation import ON_HANGUP, reload_on_hangup
+from siteswitch.site import Site
+from siteswitch.site.wiring import open_site
+
+log = logging.getLogger(__name__)
+
+_Answer = Callable[[web.BaseRequest], Awaitable[web.StreamResponse]]
+
+_FIRST_LEASE_S = 5.0
+_STOPPING_S = 5.0
+_IDLE_S = 120.0
+_BACKLOG = 4096
+
+
+class Addresses(NamedTuple):
+    sql: str | None = None
+    s3: str | None = None
+    migrations: str | None = None
+    http: str | None = None
+
+
+def run(config: Config, site: str, addresses: Addresses, certificate: Tls | None) -> None:
+    """Until SIGINT or SIGTERM. SQL and S3 need TLS if there is a `certificate`, or on any but a loopback address."""
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(name)s: %(message)s")
+    uvloop.run(_serve(config, site, addresses, certificate))
+
+
+async def _serve(config: Config, name: str, addresses: Addresses, certificate: Tls | None) -> None:
+    def listen(what: str, address: str) -> tuple[socket.socket, ssl.SSLContext | None]:
+        listening = stack.enter_context(_bind(address))
+        is_plain = ipaddress.ip_address(listening.getsockname()[0]).is_loopback and not certificate
+        log.info("serving %s on %s %s TLS, at %s", what, address, "without" if is_plain else "with", name)
+        return listening, None if is_plain else server_tls(certificate or config.tls)
+
+    async def serve_http(answer: _Answer, listening: socket.socket, tls: ssl.SSLContext | None = None) -> None:
+        server = web.Server(
+            answer, access_log=None, logger=request_log, auto_decompress=False, keepalive_timeout=_IDLE_S
+        )
+        await (runner := web.ServerRunner(server, shutdown_timeout=_STOPPING_S)).setup()
+        stack.push_async_callback(runner.cleanup)
+        await web.SockSite(runner, listening, ssl_context=tls, backlog=_BACKLOG).start()
+
+    stop = asyncio.Event()
+    for number in (signal.SIGINT, signal.SIGTERM):
+        asyncio.get_running_loop().add_signal_handler(number, stop.set)
+    reload_on_hangup(config)
+    async with _guarding(config, name) as (site, tables, guard), AsyncExitStack() as stack:
+        guard.health.watch()
+        if addresses.s3:
+            ON_HANGUP.append((signatures := Signatures(config)).take_in)
+            await serve_http(Service(Operations(site, guard), signatures).answer, *listen("S3", addresses.s3))
+        for what, address, host in (("SQL", addresses.sql, Guarded), ("migrations", addresses.migrations, Drafting)):
+            if address:
+                stack.push_async_callback(Listener(*listen(what, address), partial(host, guard, tables.database)).close)
+        if addresses.http:
+            await serve_http(_Probes(guard, name).answer, _bind(addresses.http))
+        gc.freeze()
+        await stop.wait()
+
+
+@asynccontextmanager
+async def _guarding(config: Config, name: str) -> AsyncIterator[tuple[Site, Tables, Guard]]:
+    async with open_site(config, name) as site:
+        if len(config.places[name].rows) != 1 or not isinstance(tables := site.stores.tables(), Tables):
+            raise ConfigError("The gateway needs `rows` to name the application's PostgreSQL database, as one shard.")
+        cache = config.gateway.caches.get(name)
+        guard = CacheEmptyingGuard(site, cache.reveal()) if cache else Guard(site, secrets.token_hex(8))
+        try:
+            await guard.wait_readable(_FIRST_LEASE_S)
+            yield site, tables, guard
+        finally:
+            await guard.stop_reading()
+
+
+def _bind(address: str) -> socket.socket:
+    try:
+        family, _, _, _, found = socket.getaddrinfo(*split_address(address), type=socket.SOCK_STREAM)[0]
+        return socket.create_server(found, family=family, backlog=_BACKLOG)
+    except (OSError, ValueError) as error:
+        raise ConfigError(f"Cannot listen on {address}: {error}.") from error
+
+
+class _Probes(Front):
+    site_header = "Siteswitch-Site"
+
+    async def _probe(self, request: web.BaseRequest) -> web.StreamResponse:
+        response = await super()._probe(request)
+        if isinstance(self.guard, CacheEmptyingGuard) and request.path != "/metrics":
+            await self.guard.expect_no_old_entries()
+        return response
+
+    async def route(self, request: web.BaseRequest) -> web.StreamResponse:
+        raise Problem(404, "The gateway serves /readable, /writable and /metrics here.")
+
+    def wrong_site(self, request: web.BaseRequest, error: WrongSite) -> Problem:
+        return Problem(503, str(error))

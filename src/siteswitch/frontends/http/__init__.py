@@ -1,0 +1,1 @@
+"""The guard over HTTP. `siteswitch.guard.http` has the names that applications use."""

@@ -1,0 +1,1 @@
+"""The write path: from an intent to its acknowledgement."""

@@ -1,0 +1,1 @@
+"""What `status` and `check` know of both sites."""

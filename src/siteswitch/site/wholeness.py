@@ -1,0 +1,176 @@
+"""Whether a site holds what a row names: its body, and the keys that it lists."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from typing import Literal
+
+from siteswitch.payload import Payload
+from siteswitch.protocol.findings import by_key, is_gone
+from siteswitch.protocol.journal import Intent, Lane, Store
+from siteswitch.protocol.keys import Body, Head, Key, Link, Revision
+from siteswitch.protocol.versions import Version
+from siteswitch.runtime.batcher import runs_of
+from siteswitch.runtime.tasks import each
+from siteswitch.site.lost_keys import lost_links
+from siteswitch.stores.base import NEAREST_BYTES, Bodies, Busy, ObjectId, StoreError, Unreadable
+from siteswitch.stores.sharded import Stores
+
+Flaw = Literal["absent", "corrupt", "unreadable"]
+
+_SHARED_ABOVE_BYTES = 1 << 20
+_RUN_BYTES = 8 << 20
+_FETCHED_AT_ONCE_BYTES = 256 << 10
+_TRIES = 3
+_AGAIN_S = 0.3
+
+
+async def load_body(stores: Stores, object_: ObjectId, body: Body) -> Payload | None:
+    """None if it is absent or corrupt."""
+    payload = await stores.bodies[body.store].get(object_)
+    return payload if payload and payload.matches(body) else None
+
+
+async def load_nearest(stores: Stores, object_: ObjectId, body: Body) -> Payload | None:
+    """The digest vouches for any one replica's copy. None proves nothing."""
+    get_nearest = getattr(stores.cell(object_[0]).bodies[body.store], "get_nearest", None)
+    payload: Payload | None = (await get_nearest([object_]))[0] if get_nearest and body.size <= NEAREST_BYTES else None
+    return payload if payload and payload.matches(body) else None
+
+
+async def in_runs(
+    digests: Callable[[list[ObjectId]], Awaitable[list[bytes | None]]], bodies: Iterable[tuple[ObjectId, Body | None]]
+) -> list[bytes | None]:
+    """Ask for the digests a few megabytes at a time. A store is not told the sizes, and may fetch all at once."""
+    runs = runs_of(bodies, lambda item: min(item[1].size, _FETCHED_AT_ONCE_BYTES) if item[1] else 0, _RUN_BYTES)
+    return [digest for run in runs for digest in await digests([object_ for object_, _ in run])]
+
+
+async def flaws(bodies: Bodies, writes: Sequence[Intent | Head | Revision]) -> dict[Version, Flaw]:
+    """What is wrong with each of these writes' bodies, if anything. Only the first two flaws are definite answers."""
+    found: dict[Version, Flaw] = {}
+
+    async def digests(objects: list[ObjectId]) -> list[bytes | None]:
+        try:
+            return await bodies.digests(objects)
+        except Unreadable as error:
+            if not error.objects:
+                raise
+            found.update(dict.fromkeys((version for _, version in error.objects), "unreadable"))
+            rest = [object_ for object_ in objects if object_[1] not in found]
+            read = dict(zip(rest, await digests(rest), strict=True))
+            return [read.get(object_) for object_ in objects]
+
+    stored = await in_runs(digests, (((write.key, write.version), write.body) for write in writes))
+    for write, digest in zip(writes, stored, strict=True):
+        if write.body and digest != write.body.digest:
+            found.setdefault(write.version, "corrupt" if digest else "absent")
+    return found
+
+
+async def flaws_of_each(bodies: Bodies, writes: Sequence[Intent | Head], tries: int = _TRIES) -> dict[Version, Flaw]:
+    """As `flaws`, but it raises only if the whole store fails. A batch that fails is halved, and a body whose every
+    read fails is unreadable, so that it cannot hold up the others."""
+    try:
+        return await flaws(bodies, writes)
+    except Busy:
+        raise
+    except StoreError:
+        await bodies.beacon()
+    if half := len(writes) // 2:
+        return await flaws_of_each(bodies, writes[:half]) | await flaws_of_each(bodies, writes[half:])
+    if tries == 1:
+        return {write.version: "unreadable" for write in writes}
+    await asyncio.sleep(_AGAIN_S)
+    return await flaws_of_each(bodies, writes, tries - 1)
+
+
+def verified(heads: Iterable[Head], marks: dict[Lane, Version]) -> list[Head]:
+    """Those whose bodies their store's watermark vouches for."""
+    return [head for head in heads if head.body and head.version <= marks[head.body.store]]
+
+
+async def is_whole(stores: Stores, object_: ObjectId, body: Body | None) -> bool:
+    """Whether it can be served from here."""
+    try:
+        return body is None or await _matches(stores, object_, body)
+    except Unreadable:
+        return False
+
+
+async def _matches(stores: Stores, object_: ObjectId, body: Body) -> bool:
+    """A large body takes seconds to hash, so those who ask about it meanwhile share the answer."""
+    if body.size <= _SHARED_ABOVE_BYTES:
+        return await load_body(stores, object_, body) is not None
+    bodies = stores.bodies[body.store]
+    if await bodies.size(object_) != body.size:
+        return False
+    if object_ not in stores.hashing:
+        stores.hashing[object_] = asyncio.create_task(bodies.digests([object_]))
+        stores.hashing[object_].add_done_callback(lambda _: stores.hashing.pop(object_))
+    return await asyncio.shield(stores.hashing[object_]) == [body.digest]
+
+
+async def broken_links(stores: Stores, links: Iterable[Link]) -> dict[Link, Store]:
+    """Those that keep a row from being served."""
+    unmet = await unmet_links(stores, links)
+    dead = await dead_links(stores, [link for link, store in unmet.items() if store == "rows"])
+    return {link: store for link, store in unmet.items() if link not in dead}
+
+
+async def dead_links(stores: Stores, links: Sequence[Link]) -> set[Link]:
+    """Those to a lost creation that no repair will bring back. Like a link to a deleted key, each does no harm."""
+    heads = await stores.heads(link.key for link in links)
+    absent = {link.key: None for link in links if link.key not in heads or heads[link.key].deleted}
+    findings = await stores.findings_of(list(absent))
+    lost = by_key(f for f in findings if f.is_loss and (f.key not in heads or f.version > heads[f.key].version))
+    ended = {key: max(f.version for f in of_key) for key, of_key in lost.items() if is_gone(of_key)}
+    return {link for link in links if link.version <= ended.get(link.key, 0)}
+
+
+async def links_to_losses(stores: Stores, absent: Iterable[Link]) -> list[Link]:
+    """For keys that are absent or deleted at these versions, links to their lost creations that may yet come back."""
+    since = {link.key: link.version for link in absent}
+    found = await stores.by_shard(since, lambda key: key, lambda rows, part: rows.newest_losses(part))
+    links = [Link(key, version) for part in found for key, version in part.items() if version > since[key]]
+    dead = await dead_links(stores, links)
+    dead -= await lost_links(stores, filter(dead.__contains__, links))
+    return [link for link in links if link not in dead]
+
+
+async def unmet_links(stores: Stores, links: Iterable[Link]) -> dict[Link, Store]:
+    """The links whose key is not deleted and has no whole revision here that is new enough, with the store at fault."""
+    listed = dict.fromkeys(link for link in links if link.version)
+    heads = await stores.heads(link.key for link in listed)
+    broken: dict[Link, Store] = {}
+
+    async def check(link: Link) -> None:
+        head = heads.get(link.key)
+        if head is None or head.version < link.version:
+            broken[link] = "rows"
+        elif head.last_delete < link.version and not await _can_be_served(stores, head):
+            for older in (
+                (await stores.shard(link.key).history(link.key, data=False))[1:] if link.version < head.version else ()
+            ):
+                if older.version >= link.version and await is_whole(stores, (link.key, older.version), older.body):
+                    return
+            broken[link] = head.body.store if head.body else "rows"
+
+    await each(listed, check, at_once=64)
+    return broken
+
+
+async def _can_be_served(stores: Stores, head: Head) -> bool:
+    object_, body = (head.key, head.version), head.body
+    return bool(body and await load_nearest(stores, object_, body)) or await is_whole(stores, object_, body)
+
+
+async def with_broken_links(stores: Stores, heads: Iterable[Head]) -> dict[Key, set[Store]]:
+    """The heads that cannot be served for want of something that they list. A conflict's line stands for those that
+    wait only for it."""
+    listing = [head for head in heads if head.links]
+    links = [link for head in listing for link in head.links]
+    broken = await broken_links(stores, links)
+    for link in await lost_links(stores, (link for link in links if link not in broken), ["open"]):
+        broken[link] = "rows"
+    faults = {head.key: {broken[link] for link in head.links if link in broken} for head in listing}
+    return {key: at_fault for key, at_fault in faults.items() if at_fault}

@@ -1,0 +1,1 @@
+"""The content store, on Cassandra."""
