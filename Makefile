@@ -22,8 +22,8 @@ fetch: $(INSTALLED) ## Fetch the servers and packages that the tests install
 test: $(INSTALLED) ## Run the tests; TESTS=PATH picks some, WORKERS=N sets how many labs run at once
 	$(POOLS) $(TESTS)
 
-times: $(INSTALLED) ## Record how long each test of the last `make test` took, so that the longest start first
-	$(POOLS).times build/tests/*.xml
+times: $(INSTALLED) ## Record the time and the cores that each test of the last `make test` took, by which they are scheduled
+	$(POOLS).times build/tests
 
 # Many drills start an `ha` lab, which takes about 12 cores and 15 GiB.
 DRILLS_AT_ONCE ?= $(shell awk -v cores=$$(nproc) '/^MemAvailable/ { \

@@ -88,33 +88,16 @@ def _environment_of(commit, tmp_path_factory):
     return os.environ | {"PYTHONPATH": str(folder / "src")}
 
 
-SLOW = ("packaging", "drills", "model", "test_seeds", "test_vanished_bodies", "adoption", "lab")
-WITHOUT_LABS = ("simulation", "protocol", "judge", "fuzz")
-LOSS_PATH = (
-    *("adoption", "api", "cli", "deletes", "drills", "readiness", "test_fleet", "test_keepers", "test_scale"),
-    *("test_restored_bucket", "test_restored_database", "test_transfer", "test_upgrade", "test_whole_lab"),
-    *("test_both_sites", "test_over_http"),
-)
-"""These need writes to trail or be lost, which carried puts would hide. The variable overrides this for every test."""
-_NO_REPAIR = os.environ.setdefault(NO_REPAIR, "1")
-"""A repair would hide losses too. A test that is marked `defaults` has both, wherever it is."""
-_CARRY_BYTES = os.environ.get(CARRY_VARIABLE, "")
+_CARRY_BYTES, _NO_REPAIR = os.environ.get(CARRY_VARIABLE, ""), os.environ.get(NO_REPAIR)
+"""Where they are set, the variables override every mark but `defaults`."""
 
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_runtest_setup(item):
-    bare = {item.path.parent.name, item.path.stem}.intersection(LOSS_PATH)
-    if item.get_closest_marker("defaults"):
+    """A test has the product's defaults unless it is marked. A module's lab has those of its first test."""
+    marks = {mark.name for mark in item.iter_markers()}
+    if "defaults" in marks:
         os.environ.update({CARRY_VARIABLE: "", NO_REPAIR: "0"})
     else:
-        os.environ.update({CARRY_VARIABLE: _CARRY_BYTES or ("0" if bare else ""), NO_REPAIR: _NO_REPAIR})
-
-
-def pytest_collection_modifyitems(items):
-    """The slow files and folders start first and the quick ones last, so that the workers end together."""
-
-    def turn(item):
-        names = {item.path.parent.name, item.path.stem}
-        return 0 if names.intersection(SLOW) else 2 if names.intersection(WITHOUT_LABS) else 1
-
-    items.sort(key=turn)
+        os.environ[CARRY_VARIABLE] = _CARRY_BYTES or ("0" if "bare" in marks else "")
+        os.environ[NO_REPAIR] = _NO_REPAIR or ("1" if marks & {"bare", "unrepaired"} else "0")

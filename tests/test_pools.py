@@ -3,16 +3,18 @@
 import os
 import subprocess
 import sys
-from collections import Counter
 from pathlib import Path
 
 import psutil
 import pytest
-from pools import times
+from pools import reserving, times
 from pools.__main__ import divide
 from pools.membership import SHORT_LIVED
 
-SETTINGS = "[pytest]\nmarkers = lab\naddopts = -p pools.membership -p pools.times -p pools.failures\npythonpath = {}"
+SETTINGS = (
+    "[pytest]\nmarkers = lab\naddopts = -p pools.membership -p pools.times -p pools.reserving -p pools.failures\n"
+)
+SETTINGS += "pythonpath = {}"
 SUITE = """
 import pytest
 from siteswitch_lab import binaries
@@ -42,9 +44,13 @@ def run(tmp_path):
     (tmp_path / "pytest.ini").write_text(SETTINGS.format(tests))
     (tmp_path / "test_suite.py").write_text(SUITE)
 
-    def run(chosen):
+    def run(chosen, workers=""):
         command = ["taskset", "--cpu-list", cores, sys.executable, "-m", "pools", "-k", chosen]
-        environment = os.environ | {"PYTHONPATH": str(tests), "PYTEST_DEBUG_TEMPROOT": str(tmp_path), "WORKERS": ""}
+        environment = os.environ | {
+            "PYTHONPATH": str(tests),
+            "PYTEST_DEBUG_TEMPROOT": str(tmp_path),
+            "WORKERS": workers,
+        }
         done = subprocess.run(command, cwd=tmp_path, env=environment, stdout=subprocess.PIPE, text=True)
         return done.returncode, done.stdout
 
@@ -74,7 +80,7 @@ def test_a_hang_is_no_expected_failure(run, tmp_path, chosen, code):
 
 def test_a_large_machine_gives_each_pool_its_own_cores_and_starts_only_the_labs_that_fit():
     labs, others = divide(list(range(32)), 120 << 30)
-    assert (labs.cores, labs.workers, others.cores, others.workers) == ([*range(25)], 8, [*range(25, 32)], 7)
+    assert (labs.cores, labs.workers, others.cores, others.workers) == ([*range(25)], 14, [*range(25, 32)], 7)
     assert divide(list(range(32)), 16 << 30)[0].workers == 3
     assert [(pool.cores, pool.workers) for pool in divide([0, 1], 20 << 30)] == [([0, 1], 1), ([0, 1], 2)]
 
@@ -84,7 +90,40 @@ def test_the_options_for_a_short_life_reach_cassandra(stores_lab):
     assert " ".join(command[:-1]).endswith(SHORT_LIVED)
 
 
-def test_the_longest_start_first_and_only_a_few_labs_are_under_load_at_once():
-    drills = {f"drill {number}": 100 for number in range(12)}
-    queues = times.queues_of(Counter({"quick": 1, **drills, "slow": 500}), set(drills))
-    assert (queues[0], [len(queue) for queue in queues[1:-1]], queues[-1]) == (["slow"], [4] * 3, ["quick"])
+TIMED = """
+import os, pytest, time
+
+@pytest.mark.lab
+@pytest.mark.parametrize("number", range(4))
+def test_timed(number):
+    with open("record", "a", buffering=1) as record:
+        print("began", file=record)
+        time.sleep(0.5)
+        print("ended", file=record)
+"""
+
+
+def test_labs_that_do_not_fit_together_take_turns_however_many_workers_there_are(run, tmp_path):
+    (tmp_path / "test_suite.py").write_text(TIMED)
+    assert run("timed", workers="4")[0] == 0
+    assert (tmp_path / "record").read_text().split() == ["began", "ended"] * 4
+
+
+def test_a_lab_starts_once_its_cores_are_free_and_one_that_is_too_large_runs_alone():
+    held = [reserving.Reservation("a drill", 6, "")] * 4
+    assert [reserving.fits(cores, held, 25) for cores in (1, 1.1)] == [True, False]
+    assert reserving.fits(40, [], 25)
+
+
+def test_the_longest_start_first(tmp_path):
+    (tmp_path / "pytest.ini").write_text(SETTINGS.format(Path(__file__).parent))
+    (tmp_path / "test_suite.py").write_text(SUITE)
+    command = [sys.executable, "-m", "pytest", "--collect-only", "--quiet"]
+    listed = subprocess.check_output(command, cwd=tmp_path, text=True).splitlines()[:3]
+    assert [line.partition("::")[2] for line in listed] == ["test_first", "test_second", "test_alone"]
+
+
+def test_a_divisible_module_is_cut_into_even_parts_that_keep_its_order():
+    tests = [(number, times.PART_SECONDS / 4) for number in range(9)]
+    assert times.parts_of(tests) == [tests[:3], tests[3:6], tests[6:]]
+    assert times.parts_of(tests[:4]) == [tests[:4]]

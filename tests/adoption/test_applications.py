@@ -20,6 +20,8 @@ from siteswitch_lab import configs, gateways
 from siteswitch_lab.binaries import fetch_other, program
 from siteswitch_lab.servers.postgres import unprivileged
 
+pytestmark = pytest.mark.bare
+
 SITES = ("east", "west")
 WEB_PORT, CACHE_PORT = 8100, 8379
 PASSWORD = "a-long-lab-password"

@@ -18,6 +18,8 @@ from siteswitch_lab import http
 from siteswitch_lab.lab import Lab
 from siteswitch_lab.waiting import wait_for
 
+pytestmark = [pytest.mark.bare, pytest.mark.divisible]
+
 
 @pytest.fixture(scope="module")
 def module_lab(tmp_path_factory):

@@ -22,6 +22,8 @@ from siteswitch.stores.s3.bodies import S3Bodies
 from siteswitch_lab.http import put_to_s3
 from siteswitch_lab.lab import Lab
 
+pytestmark = pytest.mark.bare
+
 DISPOSITION = 'attachment; filename="résumé.pdf"'
 HEADERS = {"Content-Type": "image/x-own", "Cache-Control": "max-age=9"}
 

@@ -14,6 +14,8 @@ import pytest
 
 from siteswitch.guard import NotFound
 
+pytestmark = pytest.mark.bare
+
 EXAMPLE = Path(__file__).parents[2] / "examples" / "django_site"
 TOKEN = "t" * 32
 LISTINGS = """

@@ -16,6 +16,8 @@ from siteswitch_lab.judge.workload import Workload, key_at
 from siteswitch_lab.lab import Lab
 from siteswitch_lab.plan import cores
 
+pytestmark = pytest.mark.bare
+
 WORKLOAD = Workload(range(1000), range(100), min(100, 15 * cores()), listing_share=0)
 
 

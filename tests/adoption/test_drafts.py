@@ -9,6 +9,8 @@ from tests.adoption.test_gateway import Gateways
 from siteswitch_lab.gateways import MIGRATIONS_PORT, SQL_PORT, serving, settings
 from siteswitch_lab.waiting import wait_for
 
+pytestmark = pytest.mark.bare
+
 
 class Shop(Gateways):
     def __init__(self, app):

@@ -11,6 +11,8 @@ import pytest
 from siteswitch import guard
 from siteswitch_lab.binaries import program
 
+pytestmark = pytest.mark.bare
+
 REMEDY = "DROP SCHEMA siteswitch_tables"
 CONVERT = "SET event_triggers = off; ALTER TABLE"
 """Releases up to 0.5.0 let it change values, and their databases and backups must still come right."""

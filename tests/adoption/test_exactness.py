@@ -13,6 +13,8 @@ from psycopg.conninfo import conninfo_to_dict
 from siteswitch import guard
 from siteswitch_lab import binaries
 
+pytestmark = pytest.mark.bare
+
 SCHEMA = """
     CREATE SCHEMA util;
     CREATE FUNCTION util.small(n int) RETURNS boolean LANGUAGE sql AS 'SELECT $1 < 100';

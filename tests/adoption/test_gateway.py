@@ -20,6 +20,8 @@ from siteswitch_lab.binaries import program
 from siteswitch_lab.gateways import HTTP_PORT, MIGRATIONS_PORT, SQL_PORT, cache_url, host_of, serving, settings
 from siteswitch_lab.waiting import wait_for
 
+pytestmark = pytest.mark.bare
+
 SITES = ("east", "west")
 TABLES = """
 CREATE USER shop PASSWORD 'secret'; GRANT CREATE ON SCHEMA public TO shop; SET ROLE shop;

@@ -39,6 +39,8 @@ from siteswitch_lab import configs, gateways
 from siteswitch_lab.binaries import program
 from siteswitch_lab.waiting import wait_for
 
+pytestmark = pytest.mark.bare
+
 SITES = ("east", "west")
 ON_LAB = Path(__file__).parents[2] / "examples/django_site/on_lab.py"
 ADOPT = '\n[adopt]\nbuckets.media = { site = "east", bucket = "uploads" }\n'

@@ -8,6 +8,8 @@ from siteswitch import guard
 from siteswitch.adoption.command import adopt as command
 from siteswitch.adoption.command import removal
 
+pytestmark = pytest.mark.bare
+
 
 @pytest.fixture(scope="module", autouse=True)
 def _adopted(app):

@@ -15,6 +15,8 @@ from siteswitch.runtime import sealing
 from siteswitch_lab.gateways import MIGRATIONS_PORT, serving, settings
 from siteswitch_lab.waiting import wait_for
 
+pytestmark = pytest.mark.bare
+
 TABLES = """
 CREATE EXTENSION citext; CREATE EXTENSION ltree;
 CREATE USER shop PASSWORD 'secret'; GRANT CREATE ON SCHEMA public TO shop; SET ROLE shop;

@@ -7,6 +7,8 @@ import pytest
 
 from siteswitch import guard
 
+pytestmark = pytest.mark.bare
+
 MEMBERS = "INSERT INTO {} VALUES (1, 'Ann'), (2, 'Bob'), (1003, 'Cy')"
 VALUES = """INSERT INTO app_values VALUES (1, 10, 1.25, 0.1, '2020-01-02', '2020-01-02 03:04', '007', '{"a":1}'),
                                           (2, 20, NULL, NULL, NULL, NULL, NULL, NULL)"""

@@ -11,6 +11,8 @@ from siteswitch.adoption.connections import transactions
 from siteswitch.adoption.connections.carrying import Transactions
 from siteswitch.protocol.messages.scribes import NoteTables
 
+pytestmark = pytest.mark.bare
+
 WIDE = ", ".join(f"c{n} int CHECK (c{n} >= 0)" for n in range(24))
 SCHEMA = f"""
     CREATE TABLE app_customers (id int PRIMARY KEY);

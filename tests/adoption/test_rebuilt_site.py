@@ -1,5 +1,9 @@
 """The runbook's steps for a site on empty disks, where the application has tables of its own."""
 
+import pytest
+
+pytestmark = pytest.mark.bare
+
 SCHEMA = "CREATE TABLE notes (id serial PRIMARY KEY, words text)"
 
 

@@ -6,6 +6,8 @@ import shutil
 import asyncpg
 import pytest
 
+pytestmark = pytest.mark.bare
+
 SCHEMA = """SET ROLE wiki;
     CREATE TABLE wiki_prices (id int PRIMARY KEY, price bigint);
     CREATE TABLE wiki_names (id int PRIMARY KEY, name text);

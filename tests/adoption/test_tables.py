@@ -12,6 +12,8 @@ from siteswitch.operations.status.survey import Survey
 from siteswitch.site.wiring import open_site
 from siteswitch.stores.postgres import PostgresRows
 
+pytestmark = pytest.mark.bare
+
 SCHEMA = """
     CREATE TYPE mood AS ENUM ('calm', 'cross');
     CREATE TABLE users (id serial PRIMARY KEY, email text UNIQUE NOT NULL, visits integer NOT NULL DEFAULT 0);

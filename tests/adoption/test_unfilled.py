@@ -13,6 +13,8 @@ from siteswitch.protocol.messages.scribes import Announce
 from siteswitch.site.wiring import open_site
 from siteswitch.stores.postgres import PostgresRows
 
+pytestmark = pytest.mark.bare
+
 SCHEMA = "CREATE TABLE notes (id serial PRIMARY KEY, words text)"
 INSERT = "INSERT INTO notes (words) VALUES ('new')"
 

@@ -15,7 +15,7 @@ from siteswitch import guard
 from siteswitch.stores.s3.bodies import S3Bodies
 from siteswitch_lab.lab import Lab
 
-pytestmark = pytest.mark.long
+pytestmark = [pytest.mark.bare, pytest.mark.long]
 UPLOAD = """
 import pathlib, sys
 from siteswitch import guard

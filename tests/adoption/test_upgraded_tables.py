@@ -10,6 +10,8 @@ from earlier import upgrade
 
 from siteswitch_lab.lab import Lab
 
+pytestmark = pytest.mark.bare
+
 SCHEMA = """
     CREATE TABLE app_items (id serial PRIMARY KEY, count int);
     CREATE TABLE app_sales (id int PRIMARY KEY);

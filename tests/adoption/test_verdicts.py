@@ -6,6 +6,8 @@ import pytest
 
 from siteswitch_lab import configs
 
+pytestmark = pytest.mark.bare
+
 
 @pytest.fixture(scope="module")
 def adopted(app):

@@ -18,6 +18,8 @@ import asyncpg
 import pytest
 from pools.fetch import WAGTAIL
 
+pytestmark = pytest.mark.bare
+
 EDITORS = 6
 TOKEN = "t" * 32
 TABLES = ["wagtail*", "taggit_*", "home_*", "auth_*", "django_admin_log", "django_content_type", "django_session"]

@@ -18,6 +18,8 @@ from siteswitch.api.routing import Refusal
 from siteswitch.protocol.operations import HookResult, Step, Switch
 from siteswitch.stores.base import StoreError
 
+pytestmark = pytest.mark.bare
+
 SWITCH = "switch", "--to", "west"
 
 

@@ -1,6 +1,8 @@
 import pytest
 from playwright.sync_api import expect
 
+pytestmark = pytest.mark.bare
+
 
 def confirm(page, button, site=None):
     page.get_by_role("button", name=button).click(timeout=60_000)

@@ -7,6 +7,8 @@ import pytest
 from siteswitch.cli import follow
 from siteswitch.protocol.operations import NOT_UPGRADED
 
+pytestmark = pytest.mark.bare
+
 
 def answer(outcome, reason):
     return {"outcome": outcome, "reason": reason, "steps": [], "hooks": []}

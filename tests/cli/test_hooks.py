@@ -14,6 +14,8 @@ import psutil
 import pytest
 import tomli_w
 
+pytestmark = pytest.mark.bare
+
 ROOT = Path(__file__).parents[2]
 
 

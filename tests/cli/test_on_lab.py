@@ -9,6 +9,10 @@ from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
 from pathlib import Path
 
+import pytest
+
+pytestmark = pytest.mark.bare
+
 
 def printed(lab, *arguments):
     command = [sys.executable, "-m", "siteswitch", "-c", lab.config_path, *arguments]

@@ -10,6 +10,8 @@ from siteswitch_lab.binaries import program
 from siteswitch_lab.configs import DATABASE
 from siteswitch_lab.servers.postgres import login, unprivileged
 
+pytestmark = pytest.mark.bare
+
 SITES = ("east", "west")
 _numbers = itertools.count()
 

@@ -8,6 +8,8 @@ import pytest
 
 from siteswitch_lab import configs
 
+pytestmark = pytest.mark.bare
+
 
 def running(lab):
     operation = lab.run("status", "--via", "east")[1]["operation"]

@@ -16,6 +16,8 @@ import tomli_w
 from siteswitch_lab import configs
 from siteswitch_lab.plan import PRODUCT_ROLES
 
+pytestmark = pytest.mark.bare
+
 RUNBOOK = (Path(__file__).parents[2] / "docs/runbook.md").read_text()
 SECTIONS = {
     title: "".join(re.findall(r"```sh\n(.*?)```", text, re.DOTALL)).splitlines()

@@ -9,6 +9,8 @@ import pytest
 
 from siteswitch.protocol.keys import key_hash
 
+pytestmark = pytest.mark.bare
+
 SHARDS = 2
 
 

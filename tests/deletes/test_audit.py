@@ -12,7 +12,7 @@ from siteswitch.payload import Payload
 from siteswitch.protocol.cases import DAMAGE
 from siteswitch.protocol.versions import NEWER_THAN_ANY, pack
 
-pytestmark = pytest.mark.timeout(400)
+pytestmark = [pytest.mark.bare, pytest.mark.timeout(400)]
 
 
 def key_of(path):

@@ -10,7 +10,7 @@ import pytest
 from siteswitch.payload import Payload
 from siteswitch.scrub.walk import begin
 
-pytestmark = pytest.mark.timeout(400)
+pytestmark = [pytest.mark.bare, pytest.mark.timeout(400)]
 
 
 def test_a_delete_takes_every_revision_out_of_every_store(east, west, wait_for):

@@ -13,7 +13,7 @@ import pytest
 
 from siteswitch_lab.judge import bodies
 
-pytestmark = pytest.mark.timeout(400)
+pytestmark = [pytest.mark.bare, pytest.mark.timeout(400)]
 
 STORES = ("rows", "content", "blobs")
 HOSTILE = ["=HYPERLINK(1)", "-1+1", "@SUM(A1)", "\x1b[2Jclear", 'a,"b"\r\nc', "\u202egnp.exe", "\ttab", "007", "雪"]

@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-pytestmark = pytest.mark.timeout(400)
+pytestmark = [pytest.mark.bare, pytest.mark.timeout(400)]
 FILES = 20_000
 
 

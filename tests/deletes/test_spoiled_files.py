@@ -3,7 +3,11 @@
 import random
 import re
 
+import pytest
+
 from siteswitch.payload import Payload
+
+pytestmark = pytest.mark.bare
 
 
 def test_a_verified_report_lists_the_files_that_were_replaced_at_the_same_size(module_lab, east, west, wait_for):

@@ -9,6 +9,8 @@ import pytest
 from siteswitch.payload import Payload
 from siteswitch_lab.lab import Lab
 
+pytestmark = pytest.mark.bare
+
 SPOILED = "File-2718"
 
 

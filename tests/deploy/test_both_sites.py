@@ -18,7 +18,7 @@ from aiohttp.test_utils import RawTestServer
 from siteswitch_lab import configs
 
 SITES = ("east", "west")
-pytestmark = pytest.mark.parametrize("file", ["haproxy.cfg", "haproxy-cells.cfg"])
+pytestmark = [pytest.mark.bare, pytest.mark.parametrize("file", ["haproxy.cfg", "haproxy-cells.cfg"])]
 
 
 def placed(addresses):

@@ -4,6 +4,8 @@ from siteswitch_lab.drills.catalog import DRILLS
 from siteswitch_lab.simulation.layout import ALL, MIXED
 from siteswitch_lab.simulation.run import LOSS_PATH, run_seeds
 
+pytestmark = pytest.mark.bare
+
 PREVENTED_BY_CARRYING = (
     "a lost write",
     "stranded writes both to replay and to keep as conflicts",

@@ -10,6 +10,8 @@ import pytest
 
 from siteswitch_lab.link import conditions
 
+pytestmark = pytest.mark.bare
+
 SMALL_LOAD = ("--rate", "50", "--pages", "100")
 PERCENTILES = {"p50", "p99", "p99.9"}
 

@@ -2,6 +2,10 @@
 
 from pathlib import Path
 
+import pytest
+
+pytestmark = pytest.mark.bare
+
 
 def test_the_demo_passes_and_its_record_can_be_judged_again(judged, siteswitch):
     result = judged("demo", "--rate", "50")

@@ -1,5 +1,7 @@
 import pytest
 
+pytestmark = pytest.mark.bare
+
 
 @pytest.mark.parametrize("name", ["bare-site", "rolling-restart"])
 def test_the_drill_passes(judged, name):

@@ -1,5 +1,7 @@
 import pytest
 
+pytestmark = pytest.mark.bare
+
 
 @pytest.mark.parametrize("name", ["lagging-blobs", "dangling-rows", "returning-deletes"])
 def test_the_drill_passes(judged, name):

@@ -2,6 +2,8 @@
 
 import pytest
 
+pytestmark = pytest.mark.bare
+
 SEEDS = (1, 2, 3)
 
 

@@ -18,7 +18,7 @@ from siteswitch_lab import seed
 from siteswitch_lab.lab import Lab
 from siteswitch_lab.waiting import wait_for
 
-pytestmark = pytest.mark.timeout(600)
+pytestmark = [pytest.mark.unrepaired, pytest.mark.timeout(600)]
 PAGES = 16_000
 """Each cell has more than its process fetches before it begins to render."""
 _open = urllib.request.build_opener(urllib.request.ProxyHandler({})).open

@@ -20,6 +20,8 @@ from siteswitch.guard import Payload, connect_sync
 from siteswitch_lab.guards import TOKEN, http_guard
 from siteswitch_lab.waiting import has_read_everything, wait_for
 
+pytestmark = pytest.mark.bare
+
 DATA, LINKS = "Siteswitch-Data-Length", "Siteswitch-Links-Length"
 
 

@@ -7,6 +7,8 @@ import pytest
 from siteswitch import guard
 from siteswitch.payload import Payload
 
+pytestmark = pytest.mark.bare
+
 
 @pytest.mark.long
 async def test_a_report_waits_for_a_bucket_that_is_down_and_lists_what_its_restore_took(make_lab):

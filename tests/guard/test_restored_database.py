@@ -10,6 +10,8 @@ from siteswitch.guard.errors import OutcomeUnknown, Unavailable
 from siteswitch.guard.write.admission import Admission
 from siteswitch.payload import Payload
 
+pytestmark = pytest.mark.bare
+
 
 async def damage(lab):
     deadline = time.monotonic() + 90

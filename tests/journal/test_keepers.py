@@ -15,6 +15,8 @@ from siteswitch.site.wiring import open_site
 from siteswitch_lab.plan import PRODUCT_ROLES
 from siteswitch_lab.waiting import wait_for
 
+pytestmark = pytest.mark.bare
+
 _texts = (f"text {number}" for number in itertools.count())
 
 

@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-pytestmark = pytest.mark.long
+pytestmark = [pytest.mark.unrepaired, pytest.mark.long]
 
 
 def bench(*words):

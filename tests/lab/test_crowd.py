@@ -4,12 +4,16 @@ import asyncio
 import time
 from types import SimpleNamespace
 
+import pytest
+
 from siteswitch_lab import lifecycle
 from siteswitch_lab.judge.client import Target
 from siteswitch_lab.judge.record import NOT_CONNECTED, Call
 from siteswitch_lab.plan import Options, Plan, name_nodes
 from siteswitch_lab.scale import service, sweeps
 from siteswitch_lab.scale.crowd import Crowd
+
+pytestmark = pytest.mark.unrepaired
 
 
 def crowd_of_two(folder):

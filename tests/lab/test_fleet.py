@@ -16,6 +16,8 @@ from siteswitch_lab.scale import archive, layout, loopback
 from siteswitch_lab.scale.course import OutOfTimeError, within
 from siteswitch_lab.scale.power import Loopback
 
+pytestmark = pytest.mark.bare
+
 FLEET = [sys.executable, "-m", "siteswitch", "bench", "fleet"]
 
 

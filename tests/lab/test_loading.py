@@ -15,6 +15,8 @@ from siteswitch_lab.loading import garage_index, shares
 from siteswitch_lab.servers.garage import Garage
 from siteswitch_lab.waiting import wait_for
 
+pytestmark = pytest.mark.unrepaired
+
 
 @pytest.mark.parametrize("count", [0, 7, 10_000, 123_456])
 def test_a_shards_share_is_the_one_that_the_harness_gives_it(count):

@@ -15,7 +15,7 @@ from siteswitch_lab.lab import Lab
 from siteswitch_lab.servers.patroni import Patroni
 from siteswitch_lab.waiting import wait_for
 
-pytestmark = pytest.mark.long
+pytestmark = [pytest.mark.unrepaired, pytest.mark.long]
 
 STORES = ["rows", "content", "blobs", "cache"]
 HARNESS = ["keeper", "scribe", "auditor", "controller", "web"]

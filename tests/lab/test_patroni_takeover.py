@@ -22,6 +22,8 @@ from siteswitch_lab.lifecycle import free_block
 from siteswitch_lab.servers.patroni_takeover import DETECTION_SECONDS, Suspicion
 from siteswitch_lab.servers.postgres import unprivileged
 
+pytestmark = pytest.mark.unrepaired
+
 SCRIPT = Path(__file__).parents[2] / "deploy" / "patroni_takeover.py"
 WAITS, LEADS = "waits to compare logs", "promoted self"
 

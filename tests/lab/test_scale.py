@@ -14,6 +14,8 @@ from siteswitch_lab import http, lifecycle
 from siteswitch_lab.lab import Lab
 from siteswitch_lab.waiting import wait_for
 
+pytestmark = pytest.mark.bare
+
 SITE = [
     ["rows", "rows", "content", "blobs", "cache", "cache", "cache", "meter"],
     ["keeper", "scribe", "auditor", "controller", "relay", "meter"],

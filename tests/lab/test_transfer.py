@@ -20,6 +20,8 @@ from siteswitch_lab.drills.backdoor import Backdoor
 from siteswitch_lab.lab import Lab
 from siteswitch_lab.waiting import wait_for
 
+pytestmark = pytest.mark.bare
+
 versions = iter(range(1 << 50, 1 << 51))  # Far ahead of the journal, so that nothing sweeps them.
 
 

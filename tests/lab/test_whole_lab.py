@@ -14,6 +14,8 @@ from siteswitch_lab import http, seed
 from siteswitch_lab.plan import SITES
 from siteswitch_lab.waiting import wait_for
 
+pytestmark = pytest.mark.bare
+
 
 def write(lab, site, path, body):
     headers = {"Content-Type": "application/json"}

@@ -2,6 +2,8 @@ import json
 
 import pytest
 
+pytestmark = pytest.mark.unrepaired
+
 
 @pytest.mark.parametrize("source", ["wheel", "git"])
 def test_the_demo_runs_outside_the_checkout(source, wheel, repository, install, run, tmp_path):

@@ -5,9 +5,13 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 from siteswitch.cli.app import siteswitch
 from siteswitch_lab.plan import HARNESS_ROLES
 from siteswitch_lab.waiting import wait_for
+
+pytestmark = pytest.mark.unrepaired
 
 ADAPTER = Path(__file__).parents[2] / "examples/folder-adapter"
 

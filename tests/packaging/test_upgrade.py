@@ -26,6 +26,8 @@ from siteswitch_lab.judge import runs
 from siteswitch_lab.judge.workload import Workload
 from siteswitch_lab.lab import Lab
 
+pytestmark = pytest.mark.bare
+
 OPTIONS = {"pages": 200, "media": 20, "web": 2}
 SITES = ("east", "west")
 HARNESS = ("keeper", "auditor", "scribe", "controller", "relay")

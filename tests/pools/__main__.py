@@ -1,11 +1,14 @@
 """Runs one pytest for each pool, with the arguments given, and adds up their reports."""
 
+import json
 import os
 import shutil
 import subprocess
 import sys
+import time
 from collections import Counter
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 from xml.etree import ElementTree
@@ -13,11 +16,14 @@ from xml.etree import ElementTree
 import psutil
 from pytest import ExitCode
 
+from pools import reserving, spending
 from siteswitch_lab.plan import CORES_VARIABLE
 
 REPORTS = Path("build/tests")
+RESERVATIONS = REPORTS / "reservations"
 LABS_SHARE_OF_CORES = 25 / 32
-CORES_PER_LAB, BYTES_PER_LAB = 3.1, 5 << 30
+CORES_PER_LAB, BYTES_PER_LAB = 1.75, 5 << 30
+"""These size the workers for the lightest labs. Each also waits for the cores that its tests need."""
 LEAST_CORES_TO_DIVIDE = 8
 MEMORY, MEMORY_FOR_DISKS = "/dev/shm", 64 << 30
 """Labs that share one disk stall on each other's syncs. No test loses by this, as `kill` spares the page cache."""
@@ -58,17 +64,27 @@ def has_memory_for_disks():
 
 
 def run(labs, others, arguments):
-    """Both exit codes. When the pools run at once, the second one's output waits for the first to end."""
-    if labs.cores == others.cores:
-        return [subprocess.call(pool.command(arguments)) for pool in (labs, others)]
-    log = REPORTS / f"{others.name}.log"
+    """Both exit codes. The second pool's output waits for the first to end."""
+    log, spent, at_once = REPORTS / f"{others.name}.log", spending.Spending(RESERVATIONS), labs.cores != others.cores
     with log.open("w") as output, subprocess.Popen(labs.command(arguments)) as first:
-        code = subprocess.call(others.command(arguments), stdout=output, stderr=output)
-        for worker in psutil.Process(first.pid).children():  # The labs that start from now on have every core.
-            with suppress(psutil.NoSuchProcess):
-                worker.cpu_affinity(labs.cores + others.cores)
+        start_second = partial(subprocess.Popen, others.command(arguments), stdout=output, stderr=output)
+        second = at_once and start_second()
+        while first.poll() is None:
+            if second and second.poll() is not None:
+                share_out(first, labs.cores + others.cores)
+            spent.sample()
+            time.sleep(spending.SAMPLE_SECONDS)
+        code = (second or start_second()).wait()
+    (REPORTS / "cores.json").write_text(json.dumps(spent.cores()))
     print(log.read_text(), end="")
     return [first.returncode, code]
+
+
+def share_out(pool, cores):
+    """The labs that start from now on have these."""
+    with suppress(psutil.NoSuchProcess):
+        for worker in psutil.Process(pool.pid).children():
+            worker.cpu_affinity(cores)
 
 
 def closing_line():
@@ -95,10 +111,11 @@ def main():
     if has_memory_for_disks():
         labs = labs._replace(environment=(f"TMPDIR={MEMORY}",))
     for pool in (labs, others):
-        share = f"{pool.workers} at once, on {len(pool.cores)} of {len(cores)} cores"
+        share = f"up to {pool.workers} at once, on {len(pool.cores)} of {len(cores)} cores"
         print(f"{pool.name}: {share}", *pool.environment, sep=", with ", flush=True)
     shutil.rmtree(REPORTS, ignore_errors=True)
-    REPORTS.mkdir(parents=True)
+    RESERVATIONS.mkdir(parents=True)
+    labs = labs._replace(environment=(*labs.environment, f"{reserving.FOLDER_VARIABLE}={RESERVATIONS.absolute()}"))
     codes = run(labs, others, sys.argv[1:])
     print(closing_line())
     return exit_code(codes)

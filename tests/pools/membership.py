@@ -1,5 +1,7 @@
 """Which pool a test is in, and which tests must run in one process."""
 
+import re
+
 import pytest
 
 from siteswitch_lab.binaries import CACHE_VARIABLE
@@ -28,7 +30,8 @@ def group_of(item):
     for_the_module = any(fixture.scope == "module" for fixture in fixtures.values())
     if SHARED_STORES & fixtures.keys() and "module_lab" not in fixtures:
         return "stores_lab"
-    return item.nodeid.partition("::")[0] if for_the_module else item.nodeid
+    name = re.sub(r"@\d+$", "", item.nodeid)  # xdist adds the group's number.
+    return name.partition("::")[0] if for_the_module else name
 
 
 def _fixtures(item):

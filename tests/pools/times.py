@@ -1,9 +1,10 @@
 """The longest tests start first, so that the workers end together.
 
-`make times` brings times.json up to date from the reports of the last `make test`.
+`make times` brings times.json and cores.json up to date from the reports of the last `make test`.
 """
 
 import json
+import math
 import statistics
 import sys
 from collections import Counter, defaultdict
@@ -12,15 +13,16 @@ from xml.etree import ElementTree
 
 import pytest
 
-from pools.membership import LOADED, group_of
+from pools import reserving
+from pools.membership import group_of
 
 RECORD = Path(__file__).with_name("times.json")
 """Seconds for each file's median test, and for each test that takes at least `SLOW_SECONDS`."""
 SLOW_SECONDS = 10
 OWN_LAB_SECONDS, OTHER_SECONDS = 90, 20
 """For a file with no record. These are high, since only a slow test that starts late costs time."""
-LOADS_AT_ONCE = 3
-"""A lab under load takes several times the cores of another, so those tests wait in this many queues."""
+PART_SECONDS = 240
+"""A module that is marked `divisible` is cut into parts of at most about this, each with a lab of its own."""
 
 
 def expected_seconds(item, recorded):
@@ -31,29 +33,34 @@ def expected_seconds(item, recorded):
 
 @pytest.hookimpl(trylast=True)
 def pytest_collection_modifyitems(items):
-    recorded, seconds = json.loads(RECORD.read_text()), Counter()
+    recorded, groups = json.loads(RECORD.read_text()), defaultdict(list)
     for item in items:
         item.user_properties.append(("id", item.nodeid))
-        seconds[group_of(item)] += expected_seconds(item, recorded)
-    queues = queues_of(seconds, {group_of(item) for item in items if LOADED & {item.path.parent.name, item.path.stem}})
-    places = {group: (number, turn) for number, queue in enumerate(queues) for turn, group in enumerate(queue)}
-    items.sort(key=lambda item: places[group_of(item)])
-    for item in items:
-        item.own_markers[:] = [mark for mark in item.own_markers if mark.name != "xdist_group"]
-        item.add_marker(pytest.mark.xdist_group(places[group_of(item)][0]))
+        groups[group_of(item)].append((item, expected_seconds(item, recorded)))
+    parts = [part for group in groups.values() for part in (parts_of(group) if _is_divisible(group) else [group])]
+    items.clear()
+    for number, part in enumerate(sorted(parts, key=_seconds_of, reverse=True)):
+        for item, _ in part:
+            item.own_markers[:] = [mark for mark in item.own_markers if mark.name != "xdist_group"]
+            item.add_marker(pytest.mark.xdist_group(number))
+            items.append(item)
 
 
-def queues_of(seconds, loaded):
-    """Lists of groups, the longest first. One worker runs each list."""
+def parts_of(group):
+    """Runs of about equal length, from a list of tests and their seconds."""
+    whole, before, parts = _seconds_of(group), 0, defaultdict(list)
+    for test, seconds in group:
+        parts[(before + seconds / 2) * math.ceil(whole / PART_SECONDS) // (whole or 1)].append((test, seconds))
+        before += seconds
+    return list(parts.values())
 
-    def length(queue):
-        return sum(seconds[group] for group in queue)
 
-    shared = [[] for _ in range(LOADS_AT_ONCE)]
-    for group, _ in seconds.most_common():
-        if group in loaded:
-            min(shared, key=length).append(group)
-    return sorted([*shared, *([group] for group in seconds if group not in loaded)], key=length, reverse=True)
+def _is_divisible(group):
+    return all(item.get_closest_marker("divisible") for item, _ in group)
+
+
+def _seconds_of(group):
+    return sum(seconds for _, seconds in group)
 
 
 def refreshed(recorded, reports):
@@ -75,6 +82,13 @@ def _file_of(name):
     return name.partition("::")[0]
 
 
+def _write(file, record):
+    file.write_text(json.dumps(record, indent=1, sort_keys=True) + "\n")
+
+
 if __name__ == "__main__":
-    times = refreshed(json.loads(RECORD.read_text()), sys.argv[1:])
-    RECORD.write_text(json.dumps(times, indent=1, sort_keys=True) + "\n")
+    reports = Path(sys.argv[1])
+    _write(RECORD, refreshed(json.loads(RECORD.read_text()), reports.glob("*.xml")))
+    cores = json.loads(reserving.RECORD.read_text()) | json.loads((reports / "cores.json").read_text())
+    kept = {group: used for group, used in cores.items() if group == "stores_lab" or Path(_file_of(group)).exists()}
+    _write(reserving.RECORD, kept)

@@ -1,3 +1,8 @@
+import pytest
+
+pytestmark = pytest.mark.bare
+
+
 def test_a_dead_shard_fails_only_its_own_cells_health(make_lab, operator_of):
     lab = make_lab(content=False, shards=2)
     operator = operator_of(lab)

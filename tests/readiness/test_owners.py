@@ -17,6 +17,8 @@ from siteswitch.stores.base import StoreError
 from siteswitch.stores.connect import connect
 from siteswitch_lab import configs
 
+pytestmark = pytest.mark.bare
+
 
 async def records(lab, site):
     stores = connect(lab.config().places[site])

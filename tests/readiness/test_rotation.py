@@ -14,6 +14,8 @@ import trustme
 
 from siteswitch_lab import configs, http
 
+pytestmark = pytest.mark.bare
+
 
 @pytest.fixture
 def lab(make_lab):

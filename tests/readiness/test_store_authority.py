@@ -2,11 +2,14 @@
 
 import asyncio
 
+import pytest
 import trustme
 
 from siteswitch.payload import Payload
 from siteswitch.stores.base import StoreError
 from siteswitch.stores.connect import connect
+
+pytestmark = pytest.mark.bare
 
 OBJECT = ("media", "before"), 1
 

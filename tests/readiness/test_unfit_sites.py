@@ -17,6 +17,8 @@ from siteswitch_lab import configs
 from siteswitch_lab.servers.cassandra import Cassandra
 from siteswitch_lab.servers.garage import Garage
 
+pytestmark = pytest.mark.bare
+
 
 @pytest.fixture
 def lab(module_lab):

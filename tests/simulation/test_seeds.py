@@ -1,3 +1,4 @@
+import itertools
 import os
 import subprocess
 import sys
@@ -44,5 +45,6 @@ def test_a_seed_replays_exactly_whatever_the_hash_seed():
     ]
     # The last line says how long it took.
     first, second = (run.communicate()[0].splitlines()[:-1] for run in runs)
+    assert [run.returncode for run in runs] == [0, 0]
+    assert [(one, other) for one, other in itertools.zip_longest(first, second) if one != other][:1] == []
     assert len(first) > 1000
-    assert [(one, other) for one, other in zip(first, second, strict=False) if one != other][:1] == []
