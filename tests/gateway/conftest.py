@@ -24,7 +24,7 @@ SETUP = """
 CREATE USER app PASSWORD 'secret'; CREATE USER raw PASSWORD 'secret'; CREATE USER trusted;
 GRANT ALL ON SCHEMA public TO PUBLIC;
 CREATE FUNCTION finish() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-    IF current_setting('siteswitch.frontends.gateway', true) IS NULL THEN
+    IF current_setting('siteswitch.gateway', true) IS NULL THEN
         IF EXISTS (SELECT FROM t WHERE n = 13) THEN RAISE serialization_failure; END IF;
     ELSIF current_setting('test.sealed', true) IS DISTINCT FROM 'on' THEN
         RAISE insufficient_privilege;

@@ -51,7 +51,7 @@ def _vetted(packet: bytes, host: Host) -> bytes:
         raise Fatal("0A000", "The gateway serves no replication. Connect to the database itself.")
     if (given.get(b"database") or given.get(b"user")) != host.database.encode():
         raise Fatal("3D000", "The gateway serves only the database that its configuration names in `rows`.")
-    given[b"siteswitch.frontends.gateway"] = b"off" if host.drafts else b"on"  # For `capture`. It outlasts RESET ALL.
+    given[b"siteswitch.gateway"] = b"off" if host.drafts else b"on"  # For `capture`. It outlasts RESET ALL.
     body = packet[4:8] + b"".join(b"%b\0%b\0" % pair for pair in given.items()) + b"\0"
     return struct.pack("!i", len(body) + 4) + body
 
