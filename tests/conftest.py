@@ -63,7 +63,7 @@ def lab(make_lab):
     return make_lab()
 
 
-RELEASES = {"0.3.0": "ed9a5ba", "0.4.0": "994e3bc", "0.5.0": "35bcc30", "0.6.0": "bb02d296"}
+RELEASES = {"0.3.0": "ed9a5ba", "0.4.0": "994e3bc", "0.5.0": "35bcc30", "0.6.0": "bb02d296", "0.6.1": "c762923b"}
 
 
 @pytest.fixture(scope="session")
