@@ -104,6 +104,27 @@ def test_a_secret_saved_on_windows_reads_the_same_or_is_refused_unquoted(tmp_pat
             config.Secret(source, tmp_path).reveal()
 
 
+@pytest.mark.parametrize(
+    "text",
+    ["${TOKEN}", "$TOKEN", "{{ token }}", "/run/secrets/token", "./token", "$(cat token)", "<token>", "a://${P}@b"],
+)
+def test_a_placeholder_never_becomes_a_secret(tmp_path, text):
+    words = complaint(tmp_path, ("env:SITESWITCH_ROWS_PASSWORD", text))
+    assert "`places.east.rows[0].password` looks like a placeholder" in words
+    with pytest.raises(config.ConfigError, match="env:NAME"):
+        config.Secret(text).reveal()
+
+
+def test_a_placeholder_in_a_variable_is_refused_and_an_odd_secret_is_not(monkeypatch):
+    monkeypatch.setenv("SECRET", "${TOKEN}")
+    with pytest.raises(config.ConfigError, match="env:SECRET holds a placeholder"):
+        config.Secret("env:SECRET").reveal()
+    monkeypatch.setenv("SECRET", "$ecret")
+    assert config.Secret("env:SECRET").reveal() == "$ecret"
+    for odd in ("/K7MDENG/bPxRfiCY+z", "pa$$word", "$2b$12$abc", "a<b>c", "100%25%"):
+        assert config.Secret(odd).reveal() == odd
+
+
 def test_an_authority_may_have_comments_in_any_script_but_must_have_a_certificate(tmp_path):
     pem, path = trustme.CA().cert_pem.bytes().decode(), tmp_path / "ca.pem"
     path.write_text(f"# Főtanúsítvány\n{pem}", encoding="utf-8-sig", newline="\r\n")

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import ssl
 from pathlib import Path
 
@@ -9,7 +10,15 @@ import msgspec
 
 from siteswitch.config.mistakes import ConfigError
 
+PLACEHOLDER = (
+    'looks like a placeholder, which nothing here expands. Write "env:NAME" for a variable, or "file:PATH" for a file. '
+    "If it is the secret itself, put it in one of those."
+)
 _FOR_EVERY_PROGRAM = {"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "PGPASSWORD"}
+_TEMPLATE = re.compile(r"\$\{[A-Za-z_][^{}]*\}|\{\{[\w\s.|'\"/-]+\}\}|^\$\(.+\)$|^<[\w .-]+>$|^%[A-Za-z_]\w+%$")
+"""What a template leaves where nothing has filled it in."""
+_REFERENCE = re.compile(r"\$[A-Za-z_]\w*\Z|(~|\.\.?|/(etc|home|mnt|opt|root|run|secrets?|srv|tmp|usr|var|vault))/")
+"""How other programs name a variable or a file."""
 
 
 class Secret:
@@ -26,7 +35,20 @@ class Secret:
     def variable(self) -> str | None:
         return self._name if self._scheme == "env" else None
 
+    @property
+    def is_placeholder(self) -> bool:
+        is_literal = self._scheme not in ("env", "file")
+        return is_literal and bool(_TEMPLATE.search(self._source) or _REFERENCE.match(self._source))
+
     def reveal(self) -> str:
+        """Text that only stands for a secret never becomes one, since whoever has seen the template knows it."""
+        if self.is_placeholder:
+            raise ConfigError(f"A secret {PLACEHOLDER}")
+        if _TEMPLATE.fullmatch(value := self._read()):
+            raise ConfigError(f"The secret {self._source} holds a placeholder that nothing has filled in.")
+        return value
+
+    def _read(self) -> str:
         scheme, name = self._scheme, self._name
         if scheme == "env" and name not in os.environ:
             raise ConfigError(f"The secret {self._source} cannot be read: the variable is not set.")

@@ -5,11 +5,26 @@ Only `check` looks for these: a file that serves one purpose, such as an operato
 
 from collections.abc import Iterator
 
+import msgspec
+
 from siteswitch.config import Config
 from siteswitch.config.cache_urls import unclear_urls
+from siteswitch.config.secrets import PLACEHOLDER, Secret
+
+
+def _placeholders(value: object, key: str) -> Iterator[str]:
+    if isinstance(value, Secret) and value.is_placeholder:
+        yield f"`{key}` {PLACEHOLDER}"
+    elif isinstance(value, list):
+        for index, item in enumerate(value):
+            yield from _placeholders(item, f"{key}[{index}]")
+    elif isinstance(value, dict | msgspec.Struct):
+        for name, item in (value if isinstance(value, dict) else msgspec.structs.asdict(value)).items():
+            yield from _placeholders(item, f"{key}.{name}" if key else name)
 
 
 def slips(config: Config) -> Iterator[str]:
+    yield from _placeholders(config, "")
     yield from unclear_urls(config)
     users: dict[object, str] = {}
     for name, place in config.places.items():
