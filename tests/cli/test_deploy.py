@@ -83,7 +83,7 @@ def test_curl_through_haproxy_sees_no_error_across_planned_switches(module_lab, 
     text = text.replace("parse-resolv-conf", "nameserver unused 127.0.0.1:9")
     for site in ("east", "west"):
         text = text.replace(f"web-0.{site}.example.org:8000", urlsplit(module_lab.urls(site)[0]).netloc)
-    (tmp_path / "haproxy.cfg").write_text(text)
+    (tmp_path / "haproxy.cfg").write_text(text.replace("127.0.0.1:8079", f"127.0.0.2:{listener.getsockname()[1]}"))
     answers, stop = [], tmp_path / "stop"
 
     def client(*options):

@@ -31,6 +31,7 @@ def _configuration(plan: Plan, site: str, listener: int) -> str:
     text = text.replace("cells int(2)", f"cells int({cells})").replace("members int(3)", f"members int({members})")
     # Every server has a number for its address, so no name server is needed.
     text = re.sub(r"\nresolvers names\n(    .*\n)+", "\n", text).replace(" resolvers names", "")
+    text = re.sub(r"\npeers balancers\n.*\n", "\n", text).replace(" peers balancers", "")  # It is never reloaded.
     text = text.replace("bind :8080", f"bind fd@{listener}").replace("\nglobal\n", "\nglobal\n    nbthread 2\n")
     return _SERVERS.sub(servers, text)
 
