@@ -174,9 +174,9 @@ def _lost_updates(world: World, listed: dict[Key, Version]) -> Iterator[str]:
             newest[row.key] = row.version
 
 
-def offences(world: World) -> Iterator[str]:
+def offences(world: World, gone: set[Version]) -> Iterator[str]:
     """Once all has settled. Only a void range or a restore can cost a transaction, each those that it touches, and
-    never unlisted."""
+    never unlisted, unless it is `gone` with the only whole rows. The sites then wait for `--accept-backup`."""
     state, sites = world.state(), world.storage.sites
     if not state or not world.transactions:
         return
@@ -192,16 +192,15 @@ def offences(world: World) -> Iterator[str]:
     for name, site in sites.items():
         rows = site.rows[0]
         for key, version, why in (*_broken(world, rows), *((r.key, r.version, w) for r, w in _lacking(world, rows))):
-            if not (
-                is_touched(version) and (version <= listed.get(key, 0) or _was_replaced(world, rows, key, version))
-            ):
+            is_accounted = version <= listed.get(key, 0) or _was_replaced(world, rows, key, version)
+            if not ((is_touched(version) and is_accounted) or version in gone):
                 yield f"at {name}, {why}"
         for transaction in world.transactions:
             if transaction.outcome == "refused" and any(
                 r.version in rows.tables.revisions for r in transaction.revisions
             ):
                 yield f"at {name}, the refused transaction {show(transaction.revisions[0].version)} took effect"
-    for key in ((KIND, name) for name in _NAMES):
+    for key in () if gone else ((KIND, name) for name in _NAMES):
         if len({site.rows[0].head(key) for site in sites.values()}) > 1:
             yield f"the sites differ in {key[1]}"
     yield from _lost_updates(world, listed)
