@@ -1,0 +1,39 @@
+"""A failover that is voided leaves its doubts behind, in the database of the site that ran it."""
+
+import asyncio
+
+from test_transactions import WEB, run
+
+from siteswitch.protocol.operations import Failover, Reconcile, Rejoin
+from siteswitch_lab.simulation.application import transact
+from siteswitch_lab.simulation.transaction import Transaction
+
+
+def test_a_doubt_that_the_surviving_history_has_settled_does_not_come_back_as_damage(monkeypatch):
+    """Seen in seed 2027011459. The transaction never commits, and west stops before it has listed it."""
+
+    async def script(world, clients, faults, operator):
+        async def holding_the_report(label):
+            if label == "casebook.record" and west.rows[0].tables.losses:
+                await asyncio.Event().wait()
+
+        east, west = world.storage.sites.values()
+        monkeypatch.setattr(Transaction, "seal", lambda *_, **__: asyncio.Event().wait())
+        doubted = asyncio.create_task(transact(world, WEB, ["row-0"]))
+        await asyncio.sleep(0.5)
+        with faults.stopped("east"):
+            world.storage.weather.hold = holding_the_report
+            await operator.order(Failover("west", confirm_down=("east",)), 3)
+            [loss] = west.rows[0].tables.losses.values()
+            assert not loss.certain and not west.findings() and (await doubted).outcome == "unknown"
+        with faults.stopped("west"):
+            world.storage.weather.hold = None
+            await asyncio.sleep(2)
+            await operator.order(Failover("east", confirm_down=("west",)))
+            await operator.order(Reconcile(give_up_on="west"))
+        await asyncio.sleep(5)
+        assert (await operator.order(Rejoin("west"))).outcome == "done"
+        await asyncio.sleep(10)
+        assert [line for line in east.findings(each=True) if line.state == "open"] == []
+
+    run(script, witness=False, revisions=1)
