@@ -5,6 +5,8 @@ from functools import partial
 
 import pytest
 
+from siteswitch.config import Hook
+from siteswitch.controller import hooks
 from siteswitch.protocol.journal import Intent, Loss
 from siteswitch.protocol.keys import key_hash
 from siteswitch.protocol.messages.recovery import Share
@@ -173,3 +175,29 @@ async def lose_a_new_write_before_the_report_ends(world, clients, faults, operat
 
 def test_a_late_report_leaves_out_what_the_new_site_has_lost_of_its_own_writes():
     assert run_script(lose_a_new_write_before_the_report_ends, Layout(shards=SHARDS)).offences == []
+
+
+async def fail_over_with_hooks_that_hang(timeouts, world, clients, faults, operator):
+    async def hold(called):
+        if called == "rows.holds" and world.loop.current.place == "west":
+            await freed.wait()
+
+    freed, hooks._execute = asyncio.Event(), lambda *_: asyncio.Event().wait()  # The script has its own process.
+    world.config.hooks["first"] = Hook(["before"], command=["hang"], timeout_s=600)
+    for order, timeout_s in enumerate(timeouts):
+        world.config.hooks[f"hook-{order}"] = Hook(["after"], command=["hang"], timeout_s=timeout_s, order=order)
+    world.kill("west-auditor-0")
+    assert (await clients.write(clients.new_put(FILES[0]), "east")).outcome == "acknowledged"
+    with faults.stopped("east"):
+        world.storage.weather.hold, began = hold, world.loop.now
+        failover = await operator.order(Failover("west"), 900)
+        assert world.loop.now - began < 300 and failover.outcome == "needs_attention"
+        assert sum(hook.seconds for hook in failover.hooks if hook.when == "after") >= min(sum(timeouts), 180) - 0.1
+        freed.set()
+        world.config.hooks.clear()
+        world.start("west-auditor-0")
+
+
+@pytest.mark.parametrize("timeouts", [(60, 60), (400,)])
+def test_the_five_minutes_include_hooks_that_run_in_turn_or_may_take_longer(timeouts):
+    assert run_script(partial(fail_over_with_hooks_that_hang, timeouts), Layout()).offences == []

@@ -17,6 +17,7 @@ import msgspec
 
 from siteswitch.config import Config, ConfigError, Hook
 from siteswitch.config.secrets import environment_without
+from siteswitch.operations.failover import left_for_hooks_s
 from siteswitch.operations.run import Ended, Run
 from siteswitch.protocol import operations
 from siteswitch.protocol.operations import HookResult, Moment
@@ -50,7 +51,7 @@ async def around(run: Run, perform: Callable[[Run], Awaitable[Ended]]) -> Ended:
     ending = await run.stand_by(ending)
     rehearsed = isinstance(order, operations.Rehearse)
     moments: tuple[Moment, ...] = ("after", "abort") if ending.outcome == "aborted" or rehearsed else ("after",)
-    await fire(run, moments, ending)
+    await fire(run, moments, ending, left_for_hooks_s(run) if isinstance(order, operations.Failover) else math.inf)
     failures += _failures(run, ("pause", "resume", *moments))
     if rehearsed and failures and ending.outcome == "done":
         ending = Ended("needs_attention", ending.happened, _MEND)

@@ -33,6 +33,8 @@ _DEADLINE_S = 270.0
 _LEAST_S = 20.0
 """For a failover that is taken over late."""
 _LAST_WORDS_S = 10.0
+_MOST_RESERVED_S = 180.0
+"""The rest is for the `before` hooks and the failover itself."""
 _WAITING_S = 10.0
 """How long a shard that is down may hold up the answer, and with it the hooks that move the other shards' traffic."""
 _REPORT = "report"
@@ -40,8 +42,7 @@ _REPORT = "report"
 
 async def failover(run: Run, order: operations.Failover, observer: Observer) -> Ended:
     """It answers within five minutes of the order, its hooks included, whatever hangs."""
-    hooks = [hook for hook in run.site.config.hooks.values() if "after" in hook.when and "failover" in hook.operations]
-    left_s = _DEADLINE_S - max((hook.timeout_s for hook in hooks), default=0) - run.refresh().seconds
+    left_s = _DEADLINE_S - _reserved_for_hooks_s(run) - run.refresh().seconds
     reporting = Reporting(run.site, run.operation.id, partial(_show_progress, run))
     written = run.site.tasks.spawn(reporting.run())
     try:
@@ -53,6 +54,20 @@ async def failover(run: Run, order: operations.Failover, observer: Observer) -> 
         return await _answer_early(run, reporting)
     finally:
         written.cancel()
+
+
+def _reserved_for_hooks_s(run: Run) -> float:
+    """Those of one `order` run together, and the orders in turn."""
+    turns: dict[int, float] = {}
+    for hook in run.site.config.hooks.values():
+        if "after" in hook.when and "failover" in hook.operations:
+            turns[hook.order] = max(turns.get(hook.order, 0), hook.timeout_s)
+    return min(sum(turns.values()), _MOST_RESERVED_S)
+
+
+def left_for_hooks_s(run: Run) -> float:
+    """How long its `after` hooks may take together. One that was taken over late still gives them their time."""
+    return max(_DEADLINE_S + _LAST_WORDS_S - run.refresh().seconds, _reserved_for_hooks_s(run))
 
 
 def _show_progress(run: Run, done: int, total: int) -> None:
