@@ -12,7 +12,7 @@ from collections import Counter
 from collections.abc import Awaitable, Callable
 from functools import partial
 
-from siteswitch.adoption.following.transactions import Restarted, apply_transactions
+from siteswitch.adoption.following.transactions import apply_transactions
 from siteswitch.protocol.journal import Intent, Lane, Store, whole_through
 from siteswitch.protocol.ledger import Batch, Ledger
 from siteswitch.protocol.messages.moves import Amount, Reach, Reached
@@ -22,6 +22,7 @@ from siteswitch.protocol.naming import shard_name
 from siteswitch.protocol.trust import Trust
 from siteswitch.protocol.versions import Version
 from siteswitch.replication.backlog import Backlogs
+from siteswitch.replication.one_life import Restarted
 from siteswitch.replication.tombstones import apply_tombstones, evictions_of, objects_of, undo_deletes
 from siteswitch.replication.trust import watch
 from siteswitch.runtime import clock
@@ -228,10 +229,9 @@ class Drain:
         life = self._first_look["rows"].state.incarnation
         try:
             lacking = await apply_transactions(self._site, batch.transactions, life, self._marks["rows"])
+            await self._backlogs.ensure_adopted(lacking, life)
         except Restarted:
             self._refused = True
-        else:
-            await self._backlogs.ensure("rows", lacking, math.inf)
 
     async def _rows_and_cache(self, batch: Batch) -> None:
         stores, deletes = self._site.stores, Batch(self._above("tombstones", batch), losses=batch.losses)

@@ -25,6 +25,7 @@ from siteswitch.protocol.voids import is_void
 from siteswitch.replication.bodies import body_size
 from siteswitch.replication.conflicts import copy_conflicts
 from siteswitch.replication.losses import set_aside, take_refusals
+from siteswitch.replication.one_life import OneLife
 from siteswitch.replication.parcels import carries, put_back_carried
 from siteswitch.replication.progress import Tally
 from siteswitch.replication.transfer import Wanted
@@ -138,7 +139,7 @@ async def _copy_rows(site: Site, cell: Cell, tally: Tally) -> Version:
     if not is_whole and accepted != _acceptance(life, with_peer=True):
         way_out = f", and this database is older than the journal. Restore a later backup, or {_way_out(state)}"
         raise Unreachable(f"{site.peer_name} has no whole copy of the rows to give{way_out if state.intents else ''}")
-    return max(await _take_rows(site, cell, theirs, tally), start)
+    return max(await _take_rows(site, OneLife(cell, life).cell, theirs, tally), start)
 
 
 async def _has_never_written(site: Site) -> bool:

@@ -37,7 +37,16 @@ class Site:
         tasks = Tasks()
         stores, journal = Stores(own), Journal(config, name, network, tasks)
         stores.known_state = journal.state_if_known
-        return cls(config, name, stores, Stores(peer), journal, network, tasks)
+        site = cls(config, name, stores, Stores(peer), journal, network, tasks)
+        for rows in peer.rows:
+            if act_for := getattr(rows, "act_for", None):
+                act_for(site.writing_epoch)
+        return site
+
+    def writing_epoch(self) -> int:
+        """0 unless this site writes, as far as this process knows. Only the writer may change the other's rows."""
+        state = self.journal.state_if_known()
+        return state.epoch if state and state.writer == self.name else 0
 
     @cached_property
     def auditors(self) -> dict[str, Auditors]:

@@ -14,6 +14,9 @@ class Carrying(Protocol):
         False if it has refused them all, because the database is no longer in that life.
         """
 
+    async def copy_in_life(self, revisions: Sequence[Revision], life: str) -> bool:
+        """`copy_in`, but only in that life. False if it has refused some or all."""
+
     async def sealing_keys(self, more: Sequence[bytes] = ()) -> list[bytes]:
         """All of them, once these have been added."""
 

@@ -5,6 +5,7 @@ import copy
 import random
 from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any
 
 from siteswitch.stores.base import NotSent, ObjectId, StoreError
@@ -14,6 +15,7 @@ from siteswitch_lab.simulation.loop import Process, VirtualLoop
 from siteswitch_lab.simulation.transaction import Transaction
 
 _TIMEOUT_SECONDS = {"rows": 5.0, "casebook": 5.0, "content": 10.0, "blobs": 10.0, "cache": 0.45}
+_NAME_AN_EPOCH = {"copy_in", "apply", "strand", "release", "lift_undone", "rewind"}
 
 
 @dataclass
@@ -60,6 +62,7 @@ class Remote:
     ) -> None:
         self._server, self._loop, self._links, self._events = server, loop, links, events
         self._weather, self._random = weather, dice.random
+        self._callers_epoch: Callable[[], int] | None = None
 
     find_primary = None
     """A simulated database has one address."""
@@ -68,6 +71,15 @@ class Remote:
         label, store = f"{self._server.role}.{name}", self._server.store
         self.__dict__[name] = method = lambda *args, **options: self._call(label, getattr(store, name), args, options)
         return method
+
+    def act_for(self, epoch: Callable[[], int]) -> None:
+        self._callers_epoch = epoch
+
+    async def _unless_later(self, epoch: int, method: Callable[..., Any], items: Any, *args: Any, **more: Any) -> Any:
+        if items and self._server.store.tables.epoch > epoch:
+            self._events.reach("a change from the other site was refused for its epoch")
+            raise NotSent(f"{self._server.process.name} is past epoch {epoch}")
+        return await method(items, *args, **more)
 
     @property
     def put_all(self) -> Any:
@@ -100,6 +112,8 @@ class Remote:
 
     async def _call(self, label: str, method: Callable[..., Any], args: Any, options: Any) -> Any:
         loop, server = self._loop, self._server
+        if self._callers_epoch and label.removeprefix("rows.") in _NAME_AN_EPOCH:
+            method = partial(self._unless_later, self._callers_epoch(), method)
         if self._weather.hold:
             await self._weather.hold(label)
         caller, answer = loop.current, loop.create_future()

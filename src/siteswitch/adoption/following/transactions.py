@@ -9,16 +9,12 @@ from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Revision
 from siteswitch.protocol.transactions import Carried, rows_of
 from siteswitch.protocol.versions import Version
+from siteswitch.replication.one_life import Restarted
 from siteswitch.replication.trust import watch
 from siteswitch.runtime import sealing
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.site import Site
-from siteswitch.stores.base import StoreError
 from siteswitch.stores.carrying import can_carry, carrying
-
-
-class Restarted(StoreError):
-    """The database may lack transactions that it was given, so the work must begin again from its stored mark."""
 
 
 async def apply_transactions(
@@ -47,7 +43,7 @@ async def apply_transactions(
     if lacking:
         await _stop_serving(site, lacking, through=max(some[-1].version for some in rows))
     if not await store.apply_whole(revisions, life):
-        raise Restarted("the database has restarted, and may have lost earlier transactions")
+        raise Restarted
     if lacking:
         await take_numbers(site)
     return lacking
