@@ -200,8 +200,9 @@ def offences(world: World, gone: set[Version]) -> Iterator[str]:
                 r.version in rows.tables.revisions for r in transaction.revisions
             ):
                 yield f"at {name}, the refused transaction {show(transaction.revisions[0].version)} took effect"
-    for key in () if gone else ((KIND, name) for name in _NAMES):
-        if len({site.rows[0].head(key) for site in sites.values()}) > 1:
+    unsettled = {row.key for one in world.transactions for row in one.revisions if row.version in gone}
+    for key in ((KIND, name) for name in _NAMES):
+        if key not in unsettled and len({site.rows[0].head(key) for site in sites.values()}) > 1:
             yield f"the sites differ in {key[1]}"
     yield from _lost_updates(world, listed)
     if conflict := next((line for line in findings if line.stranded and not is_touched(line.stranded)), None):
