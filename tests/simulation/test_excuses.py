@@ -22,10 +22,11 @@ from siteswitch.guard import Condition
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.journal import Intent, Loss
 from siteswitch.protocol.lost_writes import REPLACED
+from siteswitch.protocol.messages.parcels import Ship
 from siteswitch.protocol.operations import Failover, Reconcile, Resolve
 from siteswitch.protocol.requests import choosing
 from siteswitch.protocol.versions import NEWER_THAN_ANY, show
-from siteswitch_lab.simulation import run
+from siteswitch_lab.simulation import application, run
 from siteswitch_lab.simulation.application import KIND, transact, watch_tables
 from siteswitch_lab.simulation.clients import PAGES
 from siteswitch_lab.simulation.layout import Layout
@@ -374,3 +375,52 @@ def test_a_stranded_resend_may_be_dropped_only_for_an_earlier_try_that_was_appli
             storage.on_release("east", resend)
 
     assert ("dropped the stranded" in offences(write_a_row_and_a_page_twice, drop_the_last_put)) == (case != "applied")
+
+
+async def doubt_an_early_put(operation, emptied, rebooted, excused, scene):
+    """With no void range, as in seeds 940600, 940674, 940815 and 941233. The places' faults come so many versions after
+    the put."""
+    world, faults, east = scene.world, scene.faults, scene.world.storage.sites["east"]
+    scene.intercept(Ship, lambda *_: asyncio.Event().wait())
+    async with power_cut_under_a_put(scene, "east", "west", "witness"):
+        pass
+    [line] = east.findings()
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(east, "findings", lambda each: [replace(line, operation=operation, state="open")])
+        patch.setattr(faults, "emptied_through", {place: line.version + after for place, after in emptied.items()})
+        patch.setattr(faults, "rebooted_through", {place: line.version + after for place, after in rebooted.items()})
+        assert leaves_only_puts_in_doubt(world, scene.clients.record, faults) == excused
+
+
+@pytest.mark.parametrize(
+    ("operation", "emptied", "rebooted", "excused"),
+    [
+        ("damage", {"east": 1, "west": 1}, {}, True),
+        ("failover", {"west": 1}, {"east": 1}, True),
+        ("damage", {"witness": 1}, {"east": 1, "west": 1}, False),
+        ("damage", {"east": 1, "west": -1}, {}, False),
+        ("failover", {"west": 1}, {"east": -1}, False),
+    ],
+)
+def test_an_early_put_may_stay_in_doubt_only_if_two_places_cannot_deny_its_parcel(
+    offences, operation, emptied, rebooted, excused
+):
+    script = partial(doubt_an_early_put, operation, emptied, rebooted, excused)
+    assert offences(partial(play, script), carry_bytes=CARRYING.carry_bytes) == ""
+
+
+@pytest.mark.parametrize("gone", [0, 1, 2])
+def test_an_acknowledged_row_may_be_missing_only_if_it_went_with_the_only_whole_rows(offences, gone):
+    """Seen in seed 2027011066."""
+
+    def judge(world, _):
+        rows = [transaction.revisions[0] for transaction in world.transactions]
+        for version in (row.version for row in rows):
+            world.storage.sites["east"].rows[0].tables.revisions.pop(version, None)
+        world.storage.sites["east"].rows[0].tables.versions[ROW].clear()
+        for why in application.offences(world, {row.version for row in rows[:gone]}):
+            world.events.offend("whole_transactions", f"judged: {why}")
+
+    found = [why for why in offences(write_a_row_and_a_page_twice, judge).splitlines() if "judged" in why]
+    assert sum("is not there" in why for why in found) == 2 - gone
+    assert any("the sites differ" in why for why in found) == (not gone)

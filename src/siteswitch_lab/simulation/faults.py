@@ -49,6 +49,8 @@ class Faults:
         """Whether a keeper that loses power loses its bookmark too, and so cannot tell its disk from an old one."""
         self.rebooted: set[str] = set()
         """The places where a keeper has."""
+        self.rebooted_through: dict[str, Version] = {}
+        """Where the journal stood at each place's last reboot."""
         self.emptied_through: dict[str, Version] = {}
         """For each place where a keeper has had an empty or an old disk, the journal's end once that was mended."""
         self.before_undoing: list[Callable[[str, str], None]] = []
@@ -102,7 +104,8 @@ class Faults:
                 world.kill(name, silently=True)
                 if self.reboots and name in world.disks:
                     world.disks[name].bookmark.erase()
-                    self.rebooted.add(world.nodes[name][0])
+                    self.rebooted.add(place := world.nodes[name][0])
+                    self.rebooted_through[place] = world.journal_end()
                     world.events.reach("a keeper's machine rebooted")
             with self._down(servers):
                 yield
