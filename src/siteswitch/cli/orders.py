@@ -119,7 +119,7 @@ def abort(session: Session, **order: Any) -> None:
 @click.option(
     "--accept-missed-deletes",
     is_flag=True,
-    help="Go on alone although SITE may serve keys that the other two places have deleted.",
+    help="Go on alone although SITE may serve keys that the other two places have deleted or written since.",
 )
 @click.option(
     "--accept-backup",

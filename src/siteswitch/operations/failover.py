@@ -322,7 +322,7 @@ async def _check_missed_deletes(run: Run) -> None:
 
     if len(journal.places) > 2 and not await journal.changed.until(is_alone_already, _NOTICED_S):
         others = " and ".join(place for place in journal.places if place != site.name)
-        why = f"{site.name} may serve keys that {others} have deleted without it."
+        why = f"{site.name} may serve keys that {others} have deleted without it, or older versions of others."
         next_step = "Start the keepers of either one. To take that risk, add --accept-missed-deletes."
         raise Ended("refused", why, next_step)
 
