@@ -39,4 +39,4 @@ We first guessed that the lost edits of seed 155 waited for the later `maybe_los
 | It was early, and the failover was incomplete. | It may have been acknowledged with no outcome, by a database that has since been restored. |
 | A place that may have held its outcome or its parcel was silent or emptied, and another has rebooted. | Both copies may be gone. A witness that returns only after the rejoin comes too late. So does the old site for a parcel, which only the failover asks about. |
 
-**Tests.** tests/simulation/test_rebooted_keepers.py has each case, one in which the old site does go back unnoticed, and expected failures for the last table.
+**Tests.** tests/simulation/test_rebooted_keepers.py has each case, one in which the old site does go back unnoticed, and one for the last table.

@@ -191,14 +191,14 @@ def test_the_standby_grants_no_advisory_lock_that_the_writer_s_client_holds(app,
                 pytest.fail("Both hold the lock.")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="It shares the adopted table's sequence.")
-def test_a_temporary_table_like_an_adopted_one_draws_ids_at_the_standby(app, connect):
+def test_a_temporary_table_like_an_adopted_one_draws_no_id_at_the_standby(app, connect):
+    """A hot standby refuses `nextval` with the same error."""
     with connect(app.standby) as client:
         client.execute("CREATE TEMPORARY TABLE scratch (LIKE users INCLUDING DEFAULTS)")
-        try:
-            assert value(client, "INSERT INTO scratch DEFAULT VALUES RETURNING id")
-        except psycopg.errors.ReadOnlySqlTransaction:
-            pytest.fail("It is refused.")
+        assert value(client, "INSERT INTO scratch VALUES (7) RETURNING id") == 7
+        with pytest.raises(psycopg.errors.ReadOnlySqlTransaction):
+            client.execute("INSERT INTO scratch DEFAULT VALUES")
+        assert client.execute("TABLE scratch").fetchall() == [(7,)]
 
 
 def test_the_standby_can_note_its_sequences_in_a_table_of_its_own(app, connect):

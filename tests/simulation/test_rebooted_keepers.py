@@ -7,8 +7,8 @@ from functools import partial
 from unittest import mock
 
 import pytest
-from steps import FILE, PAGE, holds, refuse, until, write
-from test_carried import BARE, CARRYING, offences, play
+from steps import FILE, PAGE, refuse, until, write
+from test_carried import BARE, CARRYING, offences
 from test_old_disks import put_back
 
 from siteswitch.guard import Condition
@@ -284,17 +284,31 @@ def test_an_early_put_in_flight_holds_up_no_conflict_of_a_page_that_lists_it():
     assert offences(list_a_file_whose_early_put_was_in_flight) == []
 
 
-async def rejoin_with_too_little_evidence(early, scene):
-    async with power_cut_under_a_put(scene, "east", "witness", **({} if early else BARE)):
+async def rejoin_past_an_early_put_in_flight(scene):
+    async with power_cut_under_a_put(scene, "east", "witness"):
         await scene.operator.order(ALONE)
-    if not early:
-        await empty_the_witness(scene)
-    return (await scene.operator.order(Rejoin("east"))).outcome == "done"
+    assert (await scene.operator.order(Rejoin("east"))).outcome == "done"
 
 
-OPEN = pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/rebooted-keepers-need-a-give-up.md")
+def test_an_early_put_that_never_committed_needs_no_give_up():
+    assert offences(rejoin_past_an_early_put_in_flight) == []
 
 
-@pytest.mark.parametrize("early", [True, pytest.param(False, marks=OPEN)], ids=["an early put", "an emptied witness"])
-def test_every_put_that_never_committed_is_closed_unasked(early):
-    assert holds(partial(play, partial(rejoin_with_too_little_evidence, early)), CARRYING)
+async def rejoin_with_too_little_evidence(scene):
+    """The put never committed, but looks like that of `put_the_old_site_back_to_before_an_answer`, which did."""
+    older = await write(scene.clients, FILE)
+    await asyncio.sleep(2)
+    async with power_cut_under_a_put(scene, "east", "witness", **BARE):
+        await scene.operator.order(ALONE)
+    await empty_the_witness(scene)
+    rejoin = await scene.operator.order(Rejoin("east"))
+    assert rejoin.outcome == "needs_attention" and "--give-up-on east" in rejoin.reason
+    assert (scene.findings(), states(scene)) == ([(FILE, "maybe_lost")], {FILE: "open"})
+    assert [await scene.shown(site=site) for site in ("east", "west")] == ["unavailable"] * 2
+    assert (await scene.operator.order(Reconcile(give_up_on="east"))).outcome == "done"
+    await asyncio.sleep(3)
+    assert [await scene.shown(site=site) for site in ("east", "west")] == [older] * 2
+
+
+def test_a_put_that_nobody_can_deny_is_withheld_until_it_is_given_up():
+    assert offences(rejoin_with_too_little_evidence) == []
