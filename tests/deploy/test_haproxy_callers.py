@@ -61,7 +61,7 @@ async def test_a_client_with_no_cookies_still_reads_from_the_writer_after_a_relo
         writer.write(b"show peers\n")
         flags = re.search(rb"id=balancers .*?flags=(\w+)", await reader.read())
         writer.close()
-        return not flags or int(flags[1], 16) & 1
+        return not flags or int(flags[1], 16) & 3 == 3
 
     async with RawTestServer(answer) as server:
         socket = f"\nglobal\n    stats socket 127.0.0.3:{server.port}\n"
