@@ -21,6 +21,7 @@ from siteswitch.network.calls import NotDelivered
 from siteswitch.network.frames import WILL, Framed, encode
 from siteswitch.protocol.messages import Call
 from siteswitch.runtime.faults import in_plain_words
+from siteswitch.runtime.names import dial
 from siteswitch.runtime.tasks import Tasks
 
 _CONNECT_S = 5.0
@@ -56,7 +57,7 @@ async def leave(address: str, context: ssl.SSLContext, call: Call[None]) -> None
     """Returns when the node no longer holds the will. Cancelling it withdraws the will."""
     try:
         async with asyncio.timeout(_CONNECT_S):
-            transport, testator = await asyncio.get_running_loop().create_connection(
+            transport, testator = await dial(
                 _Testator, *split_address(address), ssl=context, server_hostname="siteswitch"
             )
         if testator.closed or transport.is_closing():

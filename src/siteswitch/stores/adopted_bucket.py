@@ -22,6 +22,7 @@ from siteswitch.payload import CHUNK_BYTES, Payload
 from siteswitch.protocol.originals import Original, folder_of, source_of
 from siteswitch.stores.base import StoreError
 from siteswitch.stores.endpoints import Endpoints, failed
+from siteswitch.stores.s3.resolver import Resolver
 from siteswitch.stores.s3.signing import NO_CONTENT, error_code, signed, tls_for
 from siteswitch.stores.s3.throttling import patiently
 
@@ -250,7 +251,7 @@ class ExactBucket:
     @cached_property
     def _session(self) -> aiohttp.ClientSession:
         return aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(limit=0),
+            connector=aiohttp.TCPConnector(limit=0, resolver=Resolver()),
             auto_decompress=False,
             timeout=_PATIENCE,
             skip_auto_headers=["Accept-Encoding", "Content-Type"],

@@ -12,6 +12,7 @@ from urllib.parse import unquote, urlsplit
 
 from siteswitch.config import libpq
 from siteswitch.runtime.keepalive import keep_alive
+from siteswitch.runtime.names import addresses_of
 
 ASK_FOR_TLS = struct.pack("!ihh", 8, 1234, 5679)
 _CONNECTING_S = 5.0
@@ -49,7 +50,7 @@ async def _dial(host: str, port: int) -> socket.socket:
     loop = asyncio.get_running_loop()
     addresses: list[tuple[int, Any]] = [(socket.AF_UNIX, f"{host}/.s.PGSQL.{port}")]
     if not host.startswith("/"):
-        addresses = [(found[0], found[4]) for found in await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)]
+        addresses = [(socket.AF_INET6 if ":" in ip else socket.AF_INET, (ip, port)) for ip in await addresses_of(host)]
     while True:
         family, address = addresses.pop(0)
         protocol = 0 if family == socket.AF_UNIX else socket.IPPROTO_TCP  # By this, asyncio knows to set TCP_NODELAY.

@@ -12,7 +12,6 @@ import ctypes
 import hashlib
 import math
 import os
-import socket
 import uuid
 from collections import deque
 from collections.abc import AsyncIterator, Callable, Sequence
@@ -36,6 +35,7 @@ from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import Batcher, batches
+from siteswitch.runtime.names import addresses_of
 from siteswitch.runtime.tasks import Tasks, each, together
 from siteswitch.stores.base import Busy, ObjectId, StoreError
 from siteswitch.stores.cassandra import checks as cassandra_checks
@@ -155,9 +155,7 @@ class _Host:
 
     async def _open(self) -> Any:
         host, port = split_address(self._address)
-        found = await asyncio.get_running_loop().getaddrinfo(host, port, type=socket.SOCK_STREAM)
-        addresses = list(dict.fromkeys(str(entry[4][0]) for entry in found))
-        *earlier, last = sorted(addresses, key=lambda ip: ip != self._reached_at)
+        *earlier, last = sorted(await addresses_of(host), key=lambda ip: ip != self._reached_at)
         for ip in earlier:
             with contextlib.suppress(CassException, OSError):
                 return await self._open_at(ip, port)

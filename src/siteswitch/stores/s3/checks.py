@@ -12,6 +12,7 @@ from yarl import URL
 from siteswitch.config import BlobsConfig
 from siteswitch.protocol.cases import Problem
 from siteswitch.stores.object_names import PREFIX
+from siteswitch.stores.s3.resolver import Resolver
 from siteswitch.stores.s3.signing import error_code, signed, tls_for
 
 RESERVED = "beacon-v1"
@@ -25,8 +26,8 @@ _START_IT = "Start the store, create the bucket, and let the key use it. A priva
 
 
 async def problems(config: BlobsConfig) -> list[Problem]:
-    connector, timeout = aiohttp.TCPConnector(ssl=tls_for(config)), aiohttp.ClientTimeout(_ANSWER_S)
-    async with aiohttp.ClientSession(connector=connector, timeout=timeout) as session:
+    connector = aiohttp.TCPConnector(ssl=tls_for(config), resolver=Resolver())
+    async with aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout(_ANSWER_S)) as session:
         return await _Bucket(config, session).problems()
 
 

@@ -19,6 +19,7 @@ from siteswitch.config import Authority, BlobsConfig
 from siteswitch.runtime import clock
 from siteswitch.runtime.breaker import Breaker
 from siteswitch.runtime.keepalive import keep_alive
+from siteswitch.runtime.names import dial
 from siteswitch.stores.base import NEAREST_BYTES
 from siteswitch.stores.endpoints import PATIENCE_SECONDS, REST_SECONDS, SILENCE_SECONDS
 from siteswitch.stores.s3.signing import trusting
@@ -122,8 +123,7 @@ class _Node:
         self._opening += 1
         try:
             async with asyncio.timeout(SILENCE_SECONDS):
-                loop = asyncio.get_running_loop()
-                return (await loop.create_connection(lambda: _Fetch(self), *self._address, ssl=tls))[1]
+                return (await dial(lambda: _Fetch(self), *self._address, ssl=tls))[1]
         except OSError:
             self.breaker.failed()
             return None

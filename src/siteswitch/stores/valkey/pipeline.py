@@ -13,6 +13,7 @@ import hiredis
 
 from siteswitch.config import CacheConfig, authority, split_address
 from siteswitch.runtime.keepalive import keep_alive
+from siteswitch.runtime.names import dial
 
 _OPEN_SECONDS = 3.0
 _CLOSED = "the connection was closed"
@@ -35,7 +36,7 @@ class Pipeline(asyncio.Protocol):
     async def open(cls, config: CacheConfig, address: str) -> Self:
         tls = ssl.create_default_context(cadata=authority(config.ca_file)) if config.ca_file else None
         async with asyncio.timeout(_OPEN_SECONDS):
-            transport, node = await asyncio.get_running_loop().create_connection(cls, *split_address(address), ssl=tls)
+            transport, node = await dial(cls, *split_address(address), ssl=tls)
             try:
                 keep_alive(transport)
                 if password := config.password.reveal():
