@@ -8,12 +8,14 @@ from itertools import accumulate
 from typing import Any, Generic, TypeVar
 
 from siteswitch.runtime import clock
-from siteswitch.runtime.faults import StoreError
+from siteswitch.runtime.faults import FAULTS, StoreError
 from siteswitch.runtime.tasks import Tasks
 
 T = TypeVar("T")
 R = TypeVar("R")
 
+ANY_NUMBER = 1 << 30
+"""The `size` of a batch whose call costs the same however many wait for it."""
 _SILENT_S = 1.0
 """A call that fails sooner was turned away, and the next may well succeed."""
 
@@ -147,3 +149,5 @@ def _fail(batch: Sequence[tuple[object, asyncio.Future[Any]]], error: Exception)
     for _, future in batch:
         if not future.done():
             future.set_exception(error)
+            if isinstance(error, FAULTS):
+                future.exception()  # Its caller need not wait for it, and a fault is no bug for the loop to report.

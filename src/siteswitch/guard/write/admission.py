@@ -18,9 +18,8 @@ from siteswitch.protocol.messages.parcels import Ship, as_one, bytes_in
 from siteswitch.protocol.messages.scribes import Carry, Confirm, Intend, Settle
 from siteswitch.protocol.versions import Version, epoch_of
 from siteswitch.runtime import clock
-from siteswitch.runtime.batcher import Batcher
+from siteswitch.runtime.batcher import ANY_NUMBER, Batcher
 from siteswitch.runtime.breaker import Breaker
-from siteswitch.runtime.retry import repeat
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 
@@ -56,7 +55,9 @@ class Admission:
         self._deletes = Batcher(site.tasks, self._admit_deletes, at_once=500)
         self._fates = Batcher(site.tasks, self.settle_together, at_once=50, size=5_000, apart_s=_APART_S)
         self._confirmations = Batcher(site.tasks, self._confirm, at_once=500, size=5_000, apart_s=_APART_S)
-        self._outcomes = Batcher(site.tasks, self._read_outcomes, at_once=4, size=5_000, apart_s=_APART_S)
+        self._expectations = Batcher(site.tasks, self._expect, at_once=8, size=ANY_NUMBER)
+        self._storing: set[Version] = set()
+        self._telling: asyncio.Task[None] | None = None
         self._relaying = Breaker(1.0, 10.0)
 
     async def intend(self, intent: Intent) -> Version | None:
@@ -87,10 +88,9 @@ class Admission:
         refused, state = await self.confirm(version, Fate.REFUSED), self._holder.state
         if not state or state.alone or any(version < below for _, below in state.voids):
             return False  # The other two places may have gone on without this one.
-        with suppress(Unreachable):
-            if not refused and (outcome := (await self._site.journal.outcomes([version])).get(version)):
-                fate, entry = outcome
-                return fate == Fate.UNKNOWN and bool(entry)  # It was left out, or its intent never became safe.
+        if not refused and (outcome := await self._outcome(version)):
+            fate, entry = outcome
+            return fate == Fate.UNKNOWN and bool(entry)  # It was left out, or its intent never became safe.
         return refused
 
     def _is_held(self, intent: Intent) -> bool:
@@ -99,7 +99,11 @@ class Admission:
 
     async def expect(self) -> None:
         """Returns if this site takes writes now."""
+        await self._expectations.submit(None)
+
+    async def _expect(self, waiting: list[None]) -> list[None]:
         await self.admit([])
+        return waiting
 
     def settle(self, version: Version, fate: Fate) -> None:
         """If this never arrives, or says `UNKNOWN`, the scribe asks the database."""
@@ -117,9 +121,9 @@ class Admission:
             recorded = await self._record(call)
 
         async def agrees(version: Version, fate: Fate) -> bool:
-            while (safe := await self._outcomes.submit(version)) is None and clock.now() < deadline:
+            while (safe := await self._outcome(version)) is None and clock.now() < deadline:
                 await asyncio.sleep(_AGAIN_S)
-            return safe == fate
+            return safe is not None and safe[0] == fate
 
         others = [one for one, done in zip(fates, recorded, strict=True) if not done] if recorded else fates
         read = dict(zip(others, await together(itertools.starmap(agrees, others)), strict=True)) if others else {}
@@ -137,27 +141,28 @@ class Admission:
         await asyncio.sleep(_AGAIN_S)
         return None
 
-    async def _read_outcomes(self, versions: list[Version]) -> Sequence[Fate | None]:
-        try:
-            found = await self._site.journal.outcomes(versions)
-        except Unreachable:
-            found = {}
-        return [found[version][0] if version in found else None for version in versions]
+    async def _outcome(self, version: Version) -> tuple[Fate, Version] | None:
+        with suppress(Unreachable):
+            return (await self._site.journal.outcomes([version])).get(version)
+        return None
 
     @contextmanager
     def storing(self, version: Version, size: int) -> Iterator[None]:
         """A large body is allowed minutes, for which its intent holds up every watermark. So the scribe hears
         throughout that its writer lives, and gives the write up within seconds if that ends."""
-
-        async def tell() -> None:
-            self._tell_scribes(Settle([], (version,)))
-
-        telling = self._site.tasks.spawn(repeat("storing", tell, _STORING_S)) if size > SLOWEST_BYTES_PER_S else None
+        if size > SLOWEST_BYTES_PER_S:
+            self._storing.add(version)
+            if not self._telling or self._telling.done():
+                self._telling = self._site.tasks.spawn(self._tell_of_storing())
         try:
             yield
         finally:
-            if telling:
-                telling.cancel()
+            self._storing.discard(version)
+
+    async def _tell_of_storing(self) -> None:
+        while self._storing:
+            self._tell_scribes(Settle([], tuple(sorted(self._storing))))
+            await asyncio.sleep(_STORING_S)
 
     def _candidates(self) -> list[str]:
         state = self._holder.state
