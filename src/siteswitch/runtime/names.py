@@ -53,7 +53,7 @@ class _Name:
 
     def _look(self, looking: Future[list[str] | OSError]) -> None:
         try:
-            found = socket.getaddrinfo(self._host, None, type=socket.SOCK_STREAM)
+            found = socket.getaddrinfo(self._host, None, socket.AF_UNSPEC, socket.SOCK_STREAM)
         except (OSError, UnicodeError) as error:
             if getattr(error, "errno", None) == socket.EAI_NONAME:
                 self._known = []
