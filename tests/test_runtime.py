@@ -1,6 +1,7 @@
 """The batcher, the window and the circuit breaker, on virtual time."""
 
 import asyncio
+import gc
 
 from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import Batcher
@@ -112,3 +113,16 @@ async def test_the_pause_between_batches_does_not_hold_back_what_did_not_fit():
     batcher = Batcher(Tasks(), send, at_once=5, apart_s=3600, weigh=len, max_bytes=2)
     async with asyncio.timeout(20):
         assert await asyncio.gather(*map(batcher.submit, "abcde")) == [2, 2, 2, 2, 1]
+
+
+async def test_a_batch_that_nobody_waits_for_is_given_up_in_silence():
+    """As the outcomes of its last puts are, when a program ends."""
+    complaints, tasks = [], Tasks()
+    asyncio.get_running_loop().set_exception_handler(lambda _, context: complaints.append(context["message"]))
+    Batcher(tasks, lambda _: asyncio.sleep(60), at_once=1).submit("outcome")
+    await asyncio.sleep(0)
+    tasks.cancel()
+    for _ in range(3):
+        await asyncio.sleep(0)
+    gc.collect()
+    assert complaints == []

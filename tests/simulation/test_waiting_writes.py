@@ -12,7 +12,6 @@ from siteswitch.guard import OutcomeUnknown, Refused
 from siteswitch.protocol.keys import SLOWEST_BYTES_PER_S
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.keepers import AwaitCleared, Read
-from siteswitch.protocol.messages.parcels import Ship
 from siteswitch.protocol.messages.relays import AwaitReaders
 from siteswitch.protocol.messages.scribes import Intend, Settle
 from siteswitch.protocol.operations import Failover
@@ -47,19 +46,11 @@ def crowd(scene, write):
 
 
 async def come_back_with_unfinished_puts(scene):
-    guard, most, healed = scene.world.services[WEB], most_open_calls(scene), []
-
-    async def hold(node, message, real):
-        while not healed:
-            await asyncio.sleep(0.01)
-        return await real()
-
-    scene.intercept(Ship, hold)
-    puts = crowd(scene, lambda name: guard.put("page", name, data=b"text"))
-    await asyncio.sleep(0.05)
+    """A scribe that has just been cut off still gives versions, and the failover knows none of them."""
+    guard, most = scene.world.services[WEB], most_open_calls(scene)
     with scene.faults.isolated("east"):
+        puts = crowd(scene, lambda name: guard.put("page", name, data=b"text"))
         await scene.operator.order(Failover("west"))
-    healed.append(True)
     ends = await puts
     assert all(issubclass(end, Refused | OutcomeUnknown) for end in ends)
     assert 0 < most[Read] <= FEW
