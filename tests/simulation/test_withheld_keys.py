@@ -107,6 +107,17 @@ def test_a_delete_that_names_a_version_of_a_lost_key_is_refused_as_unavailable()
     assert offences(delete_a_lost_key_by_version) == []
 
 
+async def delete_a_lost_creation_if_it_exists(scene):
+    scene.stall()
+    await scene.put(**BARE)
+    async with scene.failed_over():
+        assert (await scene.put(site="west", deleted=True, condition=Condition(exists=True))).refusal is Missing
+
+
+def test_so_is_one_that_asks_only_that_the_key_exists_if_its_creation_is_lost():
+    assert offences(delete_a_lost_creation_if_it_exists) == []
+
+
 async def resend_a_lost_put(forgotten, scene):
     scene.stall()
     lost = await scene.put(idempotent=True, **BARE)

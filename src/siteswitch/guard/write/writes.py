@@ -79,8 +79,11 @@ def _row_bytes(write: Write) -> int:
     return len(write.revision.data)
 
 
-def _deletes_by_version(write: Write) -> bool:
-    return bool(write.revision.deleted and write.condition and write.condition.one_of and not is_repair(write))
+def _rests_on_the_head(delete: Write, verdict: Verdict) -> bool:
+    """Whether a lost write of the key could change the verdict. None can make a key that exists absent."""
+    if not (delete.revision.deleted and delete.condition) or verdict.result in (Result.DUPLICATE, Result.FENCED):
+        return False
+    return not is_repair(delete) and (bool(delete.condition.one_of) or not verdict.committed)
 
 
 async def _current(stores: Stores, shard: int, keys: list[Key]) -> list[Current]:
@@ -299,7 +302,7 @@ class Writer:
             verdict = await cell.rows.preview(write, self.floors(cell.index))
             if verdict.committed and (safe := await safe_condition(self._stores, write, state)):
                 verdict = await cell.rows.preview(replace(write, condition=safe), self.floors(cell.index))
-            if _deletes_by_version(write) and verdict.result not in (Result.DUPLICATE, Result.FENCED):
+            if _rests_on_the_head(write, verdict):
                 await self._expect_not_lost(write, await self._currents[cell.index].submit(write.revision.key))
         except StoreError as error:
             raise _refusal(Result.FENCED) from error
