@@ -45,7 +45,12 @@ async def test_a_reader_gets_the_notices_that_it_has_not_heard(cache):
         await cache.post(notice)
     assert await news(notices[0]) == notices[:0:-1]
     await cache.reset(LOW)
-    assert await news(notices[5]) == []
+    [reset] = await news(notices[5])
+    assert len(reset) == NOTICE_ID_BYTES
+    assert await news(reset) == []
+    await cache.reset(LOW)
+    [another] = await news(reset)
+    assert len(another) == NOTICE_ID_BYTES
 
 
 async def test_readers_share_a_ticket_until_an_eviction_voids_it_for_good(cache):

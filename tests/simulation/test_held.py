@@ -14,7 +14,7 @@ from msgspec import msgpack
 from siteswitch.guard import Payload, Share
 from siteswitch.guard.errors import Missing
 from siteswitch.guard.lease import Lease
-from siteswitch.guard.read import filling, renewing
+from siteswitch.guard.read import filling, freshness, renewing
 from siteswitch.guard.read.doubts import Doubts
 from siteswitch.guard.read.filling import Filler
 from siteswitch.guard.read.freshness import Freshness, _CacheNode
@@ -175,6 +175,10 @@ def no_gap_in_the_notices(patch):
 
 def no_spare_node_is_heard(patch):
     patch(Freshness, "hear_all", lambda *_: asyncio.sleep(0, 0))
+
+
+def no_heed_of_a_reset(patch):
+    patch(freshness, "is_reset", lambda _: False)
 
 
 def no_primary_behind_the_cache(patch):
@@ -416,6 +420,20 @@ async def empty_the_node_before_its_notice_is_heard(world, clients, faults, oper
     await expect_no_page(world)
 
 
+async def empty_every_node_before_its_notice_is_heard(world, clients, faults, operator, *, edit=False):
+    version = await hold_a_page_with_a_file(world, clients)
+    await fill(world, "east-web-0", Share(key_hash(PAGE) % 2))
+    garble(world, faults, version)
+    for cache in (caches := world.storage.sites["east"].caches):
+        cache.entries.pop(FILE, None)
+    assert not await ask(world, "east-web-1", FILE)
+    for cache in caches:
+        await cache.reset(cache.mark)
+    if edit:
+        await write(clients, links=(FILE,))
+    await expect_no_page(world)
+
+
 async def hold_a_page_whose_file_only_the_cache_still_has(world, clients, faults, operator):
     faults.loses_data = True
     page = next(key for key in PAGES if key_hash(key) % 2 != key_hash(FILE) % 2)
@@ -456,6 +474,7 @@ async def fill(world, name, share, seconds=10):
 LAYOUTS = {
     hold_a_page_whose_file_only_the_cache_still_has: replace(CELLS, web_processes=2),
     empty_the_node_before_its_notice_is_heard: replace(CELLS, web_processes=2),
+    empty_every_node_before_its_notice_is_heard: replace(CELLS, web_processes=2),
     edit_what_a_cell_holds: CELLS,
     miss_a_held_pages_file_in_another_process: replace(CELLS, web_processes=2),
     find_a_held_pages_file_corrupt_in_an_audit: CELLS,
@@ -486,13 +505,14 @@ LAYOUTS = {
         (no_notice_of_a_store, wipe_the_store_of_a_held_pages_file, "no_wrong_data"),
         (no_gap_in_the_notices, sleep_through_more_notices_than_are_kept, "no_wrong_data"),
         (no_spare_node_is_heard, empty_the_node_before_its_notice_is_heard, "no_wrong_data"),
+        (no_heed_of_a_reset, empty_every_node_before_its_notice_is_heard, "no_wrong_data"),
         (no_primary_behind_the_cache, edit_what_a_cell_holds, "fresh_reads"),
         (no_heed_of_a_restored_shard, hold_a_page_whose_file_only_the_cache_still_has, "no_wrong_data"),
         (no_reading_of_links, fill_with_a_page_whose_file_is_corrupt, "no_wrong_data"),
     ],
 )
 def test_a_promise_holds_with_its_safeguard_and_breaks_without(monkeypatch, request, remove, script, promise):
-    if remove in (no_spare_node_is_heard, no_primary_behind_the_cache):
+    if remove in (no_spare_node_is_heard, no_heed_of_a_reset, no_primary_behind_the_cache):
         request.getfixturevalue("renewing_all")
     if remove in (no_new_era, no_heed_of_a_restored_shard):  # The notice that each loss posts would stand in for them.
         monkeypatch.setattr("siteswitch.replication.losses.doubt_keys", lambda *_: asyncio.sleep(0))
@@ -500,6 +520,11 @@ def test_a_promise_holds_with_its_safeguard_and_breaks_without(monkeypatch, requ
     assert run_script(script, layout).offences == []
     remove(monkeypatch.setattr)
     assert promise in dict(run_script(script, layout).offences)
+
+
+def test_an_edit_does_not_bring_back_a_page_whose_files_notice_went_with_the_cache():
+    script = partial(empty_every_node_before_its_notice_is_heard, edit=True)
+    assert run_script(script, replace(CELLS, web_processes=2)).offences == []
 
 
 async def wipe_a_store_unseen(world, clients, faults, operator):

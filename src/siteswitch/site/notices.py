@@ -33,6 +33,11 @@ class Notice(Struct, array_like=True, gc=False):
 _decode = msgspec.msgpack.Decoder(Notice).decode
 
 
+def is_reset(packed: bytes) -> bool:
+    """Whether it only says that its node was emptied, of the notices before it too."""
+    return len(packed) == NOTICE_ID_BYTES
+
+
 def read_notice(packed: bytes) -> Notice:
     return _decode(packed[NOTICE_ID_BYTES:])
 

@@ -10,7 +10,7 @@ from typing import Any
 from siteswitch.guard.read.held import Copy
 from siteswitch.protocol.keys import Key, key_hash
 from siteswitch.protocol.leases import Holder
-from siteswitch.site.notices import Notice, read_notice
+from siteswitch.site.notices import Notice, is_reset, read_notice
 from siteswitch.stores.base import NOTICE_ID_BYTES, NOTICES_KEPT
 
 Moment = int
@@ -46,15 +46,19 @@ class Doubts:
         node cannot vouch for links that were checked before that."""
         gap = len(notices) >= NOTICES_KEPT
         for packed in notices:
-            if (id_ := packed[:NOTICE_ID_BYTES]) not in self._heard:
+            if (id_ := packed[:NOTICE_ID_BYTES]) not in self._heard and not is_reset(packed):
                 notice = read_notice(packed)
                 if first and notice.cell is not None:
                     gap = True  # It may be very old, and the cell's watermarks and findings say by now what was lost.
                 else:
                     _put(self._heard, id_, None)
                     self.note(notice)
-        self._count += gap
-        return self.now if gap else 0
+        return self.begin_anew() if gap else 0
+
+    def begin_anew(self) -> Moment:
+        """A moment that is later than every check so far."""
+        self._count += 1
+        return self.now
 
     def note(self, notice: Notice) -> None:
         self._count += 1

@@ -23,11 +23,12 @@ from siteswitch.payload import Payload
 from siteswitch.protocol.keys import Key, no_head
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
-from siteswitch.runtime.batcher import Batcher
+from siteswitch.runtime.batcher import ANY_NUMBER, Batcher
 from siteswitch.runtime.breaker import Breaker
 from siteswitch.runtime.tasks import Signal, together
 from siteswitch.site import Site
 from siteswitch.site.lost_keys import Current, read_current
+from siteswitch.site.notices import is_reset
 from siteswitch.stores.base import NOTICE_ID_BYTES, Floors, StoreError
 from siteswitch.stores.cached import CachedRow, encode, intact
 from siteswitch.stores.sharded import Stores, cache_name
@@ -63,6 +64,8 @@ class Pointer(Struct, gc=False):
     ticket: "_Ticket | None" = None
     lost: Version = 0
     """If the key is lost, its newest lost put. It then has no ticket, so no cache ever vouches for its row."""
+    node: "_CacheNode | None" = None
+    """The one that gave the row or the ticket."""
 
 
 class _CacheNode:
@@ -74,12 +77,15 @@ class _CacheNode:
         self._lacking = lacking
         self._last_notice: bytes | None = None
         self._heard_since: Moment = 0
+        self._reset_at: Moment = 0
+        """Its entries are all newer than this, so each still vouches for its links. Its silence does not."""
         self.breaker = Breaker(1.0)
         self.own = False
         self.trusted = True
         """It answered last time, and had caught up."""
         self.get = Batcher(site.tasks, self._get, at_once=4)
         self.fill = Batcher(site.tasks, self._fill, at_once=2, weigh=lambda entry: len(entry[3]))
+        self.hearing = Batcher(site.tasks, self._hear_for, at_once=2, size=ANY_NUMBER)
         self._asks: list[_Ask] = []
         self._asking = False
         self._joined = Signal()
@@ -151,6 +157,8 @@ class _CacheNode:
         self._last_notice = notices[0][:NOTICE_ID_BYTES] if notices else heard or b""
         if notices:
             self._heard_since = self._doubts.hear(notices, first=heard is None) or self._heard_since
+            if is_reset(notices[-1]):
+                self._reset_at = self._doubts.begin_anew()
         return mark, versions
 
     def _tell(self, asks: list[_Ask], current: dict[Key, Version | None]) -> None:
@@ -166,13 +174,16 @@ class _CacheNode:
             then(copy, is_current and copy.checked == now)
 
     async def hear(self) -> Moment | None:
-        """Since when it has told of every notice. None if it does not answer."""
+        """Since when it has told of every notice. None if it does not answer, or is not believed."""
         if not self.breaker.is_open:
             with contextlib.suppress(StoreError):
-                await self._hear([])
-                return self._heard_since
+                mark, _ = await self._hear([])
+                return max(self._heard_since, self._reset_at) if self.believes(mark) else None
             self._failed()
         return None
+
+    async def _hear_for(self, waiting: list[None]) -> list[Moment | None]:
+        return [await self.hear()] * len(waiting)
 
     async def tickets(self, keys: list[Key]) -> dict[Key, "_Ticket"]:
         """None, if the node cannot be believed."""
@@ -226,7 +237,8 @@ async def _rows(stores: Stores, shard: int, keys: list[Key]) -> list[Current]:
 
 def _pointer(current: Current, key: Key, ticket: _Ticket | None) -> Pointer:
     row, lost = CachedRow(current.heads.get(key) or no_head(key), current.data.get(key)), current.lost.get(key)
-    return Pointer(row, lost=lost[-1].version) if lost else Pointer(row, ticket=ticket)
+    node = ticket[0] if ticket else None
+    return Pointer(row, lost=lost[-1].version) if lost else Pointer(row, ticket=ticket, node=node)
 
 
 class Freshness:
@@ -272,10 +284,17 @@ class Freshness:
 
     async def hear_all(self, keys: Sequence[Key]) -> Moment | None:
         """Take the notices of all these keys' cache nodes, since one that was emptied has lost its own. Returns since
-        when none has been missed, or None if that rests on a lone node or on none."""
+        when none has been missed, or None if no node can say. Each notice goes to every node."""
         nodes = [self._nodes[index] for index in sorted({index for key in keys for index in self._homes(key)})]
-        moments = [moment for moment in await together(node.hear() for node in nodes) if moment is not None]
-        return max(moments) if moments and len(nodes) > 1 else None
+        moments = await together(node.hear() for node in nodes)
+        return min((moment for moment in moments if moment is not None), default=None)
+
+    async def links_stand(self, copy: Copy[Any], pointer: Pointer) -> bool:
+        """Whether the last check of its links still holds. Only a node that has kept every notice since can say."""
+        if not (copy.links and pointer.node and self.doubts.clears(copy)):
+            return False
+        since = await pointer.node.hearing.submit(None)
+        return since is not None and self.doubts.clears(copy, since)
 
     async def confirm_all(self, copies: Sequence[Copy[Any]]) -> set[Key]:
         """Those that the cache vouches for."""
@@ -308,7 +327,7 @@ class Freshness:
                     mark, entry, number = await node.get.submit(key)
                     if node.believes(mark):
                         if entry and (cached := intact(key, entry)):
-                            return Pointer(*cached, cached=True)
+                            return Pointer(*cached, cached=True, node=node)
                         ticket = node, number
                         break
         shard = self._stores.shard_index(key)

@@ -223,8 +223,7 @@ class Reader:
         copy = older if older and older.version == head.version else None
         if not filling:
             counting.misses(key[0], "unconfirmed" if copy else "edited" if older else "not_held").inc()
-        hearing = pointer.cached or pointer.ticket  # With no cache, no notice tells of a key that a read has missed.
-        if older and not copy and hearing and older.links == _marks(head) and self.freshness.doubts.clears(older):
+        if older and not copy and older.links == _marks(head) and await self.freshness.links_stand(older, pointer):
             checked = older.checked  # An edit seldom changes what a row lists.
         elif head.links:
             seen = filling or bool(copy and self._stores.caches)

@@ -134,8 +134,10 @@ return 1
 # gives it, so nobody believes it. KEYS are the mark, the place, the run and the notices' two. ARGV is that place.
 _BEGIN_RESET = f"""
 {_UNSHARED}
-redis.call('DEL', KEYS[1], KEYS[4], KEYS[5])
-redis.call('MSET', KEYS[2], ARGV[1], KEYS[3], {_THIS_RUN})
+local notice = string.sub(ARGV[1], 1, {NOTICE_ID_BYTES})
+redis.call('DEL', KEYS[1], KEYS[4])
+redis.call('LPUSH', KEYS[4], notice)
+redis.call('MSET', KEYS[2], ARGV[1], KEYS[3], {_THIS_RUN}, KEYS[5], notice)
 """
 
 _REMOVE_PAGE = f"""

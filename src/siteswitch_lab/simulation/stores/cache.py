@@ -14,6 +14,7 @@ class MemoryCache:
         self._tickets: dict[Key, bytes] = {}
         self._notices: list[bytes] = []
         self._serials = itertools.count()
+        self._resets = 0
         self._from_a_snapshot = False
 
     async def problems(self) -> list[Problem]:
@@ -65,7 +66,8 @@ class MemoryCache:
 
     async def reset(self, mark: Version) -> None:
         self.restart()
-        self.mark = mark
+        self._resets += 1
+        self.mark, self._notices = mark, [self._resets.to_bytes(NOTICE_ID_BYTES, "little")]
 
     async def close(self) -> None:
         pass
