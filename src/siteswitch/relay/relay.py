@@ -1,6 +1,7 @@
 """A relay passes one read lease on to many guards, and their intents on to the scribe."""
 
 import asyncio
+import math
 import secrets
 from typing import Any
 
@@ -41,6 +42,7 @@ class Relay:
     async def run(self) -> None:
         try:
             self._keepers.start()
+            self._site.tasks.spawn(repeat("outwaiting silent guards", self._outwait, _ROUND_S))
             await repeat("answering guards", self._answer_all, _ROUND_S)
         finally:
             self._site.tasks.cancel()
@@ -66,6 +68,11 @@ class Relay:
     def _note(self, news: Entry) -> None:
         self._sublessor.note(news)
         self._stirred.set()
+
+    async def _outwait(self) -> None:
+        """A delete may be waiting for a silent guard's lease to run out, so the keepers hear of that at once."""
+        await self._next_round.until(lambda: self._holder.seen > self._keepers.confirmed, math.inf)
+        self._keepers.confirm(self._sublessor.seen(clock.now()))
 
     async def _answer_all(self) -> None:
         await self._stirred.wait()
