@@ -26,10 +26,11 @@ async def test_the_versions_are_those_of_the_entries(cache):
     await fill(cache, A, HIGH, b"a" * 100)
     await fill(cache, B, 0, b"")
     await cache.advance(0, LOW)
-    assert await cache.versions([A, ("page", "absent"), B, A], b"") == (LOW, [HIGH, None, 0, HIGH], [])
+    [reset] = (await cache.versions([], b""))[2]
+    assert await cache.versions([A, ("page", "absent"), B, A], reset) == (LOW, [HIGH, None, 0, HIGH], [])
     await cache.evict([(A, HIGH + 1)])
-    assert await cache.versions([A], b"") == (LOW, [None], [])
-    assert await cache.versions([], b"") == (LOW, [], [])
+    assert await cache.versions([A], reset) == (LOW, [None], [])
+    assert await cache.versions([], reset) == (LOW, [], [])
 
 
 async def test_a_reader_gets_the_notices_that_it_has_not_heard(cache):
@@ -38,9 +39,11 @@ async def test_a_reader_gets_the_notices_that_it_has_not_heard(cache):
 
     notices = [number.to_bytes(NOTICE_ID_BYTES) + b"\0\xff" for number in range(NOTICES_KEPT + 1)]
     await cache.advance(0, LOW)
+    [first] = await news(b"")
     for notice in (*notices[:3], notices[0]):
         await cache.post(notice)
-    assert [await news(heard) for heard in (b"", notices[0], notices[2])] == [notices[2::-1], notices[2:0:-1], []]
+    assert await news(b"") == [*notices[2::-1], first]
+    assert [await news(heard) for heard in (first, notices[0], notices[2])] == [notices[2::-1], notices[2:0:-1], []]
     for notice in notices[3:]:
         await cache.post(notice)
     assert await news(notices[0]) == notices[:0:-1]
