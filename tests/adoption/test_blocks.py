@@ -109,6 +109,31 @@ async def test_a_block_whose_end_is_cancelled_swallows_no_later_one(app, blockin
     assert await app.agree("entries") == ["(next)"]
 
 
+async def test_a_block_takes_its_level_and_its_locks_before_its_snapshot(app, blocking):
+    async def read():
+        async with opened.transaction(reader, isolation="repeatable read", locks={"public.entries": "share"}):
+            return await reader.fetchval("SHOW transaction_isolation"), await reader.fetchval("TABLE entries")
+
+    async with app.guard() as opened, app.connect() as writer, app.connect() as reader, app.connect() as watcher:
+        async with opened.transaction(writer):
+            await writer.execute(ADD("committed meanwhile"))
+            reading = asyncio.create_task(read())
+            await app.until(lambda: watcher.fetch("SELECT FROM pg_locks WHERE mode = 'ShareLock' AND NOT granted"))
+        assert await reading == ("repeatable read", "committed meanwhile")
+
+
+@pytest.mark.parametrize("autocommit", [True, False])
+async def test_a_block_s_options_are_never_taken_for_sql(app, blocking, autocommit):
+    with connect(app, autocommit) as connection:
+        for options in ({"isolation": "serializable; SELECT"}, {"locks": {"entries": "x"}}, {"locks": ["entries"]}):
+            with pytest.raises(guard.InvalidRequest), blocking.transaction(connection, **options):
+                pass
+        with pytest.raises(psycopg.errors.UndefinedTable), blocking.transaction(connection, locks={'{a"; %': "share"}):
+            pass
+        with blocking.transaction(connection, isolation="REPEATABLE READ"):
+            assert connection.execute("SHOW transaction_isolation").fetchone() == ("repeatable read",)
+
+
 def is_closed(blocking):
     try:
         blocking.readable()

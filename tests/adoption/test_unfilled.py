@@ -28,9 +28,8 @@ async def test_transactions_stop_waiting_with_their_locks_for_a_database_that_la
     async with app.guard() as opened, app.connect() as connection:
 
         async def insert():
-            async with opened.transaction(connection):
-                await connection.execute(INSERT)
-            return True
+            await connection.execute(f"BEGIN; {INSERT}")  # A block would be refused before it took a lock.
+            return await opened.commit(connection)
 
         async def refused():
             try:

@@ -108,8 +108,8 @@ class Ways:
 
     def has(self, site, name):
         if name.startswith(ROW_WAYS):
-            self.guards[site].expect_read()
             with self.connect(site) as connection:
+                self.guards[site].expect_read(connection)
                 return bool(connection.execute("SELECT FROM public.wiki_page WHERE title = %s", [name]).rowcount)
         with contextlib.suppress(NotFound):
             return bool(self.guards[site].get("media", name))

@@ -56,4 +56,6 @@ def asking_the_database() -> Iterator[None]:
     try:
         yield
     except StoreError as error:
+        if getattr(cause := error.__cause__, "sqlstate", "") == "P0001":  # One of the harness's own checks says why.
+            raise Unavailable(f"This site's database cannot be used: {str(cause).splitlines()[0]}.") from error
         raise Unavailable("This site's database does not answer.") from error

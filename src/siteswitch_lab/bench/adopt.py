@@ -141,7 +141,9 @@ def _measure(trial: Trial, guard: SyncGuard, rows: int) -> Figures:
     update = "UPDATE bench_large SET visits = visits + 1 WHERE id <= {}".format
     figures["commit_ms"] = {size: bench.median_ms([update(size)] * 9) for size in (0, 1, 100, 10_000)}
     figures["delete_ms"] = bench.median_ms([f"DELETE FROM bench_large WHERE id = {rows - n}" for n in range(9)])
-    figures["expect_read_ms"] = round(1000 * statistics.median(_seconds(guard.expect_read) for _ in range(999)), 2)
+    with bench.connect(trial.writer) as connection:
+        check = partial(guard.expect_read, connection)
+        figures["expect_read_ms"] = round(1000 * statistics.median(_seconds(check) for _ in range(999)), 2)
     with bench.editing("bench_large", _CLIENTS) as taken:
         time.sleep(_LOAD_S)
     figures["commits_from_threads"] = _rate(taken)

@@ -7,7 +7,7 @@ import inspect
 import json
 import secrets
 from abc import ABC, abstractmethod
-from collections.abc import Coroutine, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
@@ -26,6 +26,12 @@ R = TypeVar("R")
 
 _TEXT = 25
 """The number of PostgreSQL's type."""
+_LEVELS = ("read committed", "repeatable read", "serializable")
+_LOCK_MODES = (
+    *("access share", "row share", "row exclusive", "share update exclusive"),
+    *("share", "share row exclusive", "exclusive", "access exclusive"),
+)
+_DEPOSED = "This connection does not lead to this site's primary. Connect again."
 _AWAIT_REPLICA = """SELECT set_config('synchronous_commit', 'on', true) AS a,
                            set_config('client_min_messages', 'warning', true) AS b,
                            pg_logical_emit_message(true, 'siteswitch', '')::text AS c"""
@@ -121,7 +127,7 @@ async def expect_server(connection: Any, checked: str) -> None:
     """A deposed primary still answers. Its connection is closed, so that no pool keeps it."""
     if await server_of(connection) != checked:
         _break_off(connection)
-        raise Unavailable("This connection does not lead to this site's primary. Connect again.")
+        raise Unavailable(_DEPOSED)
 
 
 async def begin(connection: Any) -> None:
@@ -160,13 +166,35 @@ async def roll_back(connection: Any, savepoint: str = "") -> bool:
     return True
 
 
+def _first_statements(isolation: str | None, locks: Mapping[str, str] | None) -> list[str]:
+    """Those that must come before a transaction's first query, which takes its snapshot."""
+
+    def one_of(name: str, value: object, allowed: Sequence[str]) -> str:
+        if not isinstance(value, str) or value.lower() not in allowed:
+            raise InvalidRequest(f"{name} must be one of: {', '.join(allowed)}.")
+        return value.upper()
+
+    statements = []
+    if isolation is not None:
+        statements.append(f"SET TRANSACTION ISOLATION LEVEL {one_of('`isolation`', isolation, _LEVELS)}")
+    if not isinstance(locks, Mapping | None):
+        raise InvalidRequest("`locks` must map the names of tables to modes.")
+    for table, mode in (locks or {}).items():
+        arguments.expect("locks", table, str)
+        quoted = ".".join('"' + part.replace('"', '""') + '"' for part in table.split("."))
+        escaped = quoted.replace("{", "{{").replace("}", "}}")  # See `query`.
+        statements.append(f"LOCK TABLE {escaped} IN {one_of('The mode of a lock', mode, _LOCK_MODES)} MODE")
+    return statements
+
+
 class Block:
     """One `with guard.transaction(...)`. Inside another block, or after a BEGIN, it is a savepoint, as in psycopg."""
 
     _open: ClassVar[dict[int, "Block"]] = {}
     """The outermost, by its connection's id."""
 
-    def __init__(self, connection: Any) -> None:
+    def __init__(self, connection: Any, isolation: str | None, locks: Mapping[str, str] | None) -> None:
+        self._first_statements = _first_statements(isolation, locks)
         self._connection, outer = connection, self._open.get(id(connection))
         begun = _in_transaction(connection)
         # Without autocommit any query begins a transaction, and only psycopg's count tells that from a block.
@@ -176,16 +204,35 @@ class Block:
         self._savepoint = f"siteswitch_{secrets.token_hex(8)}" if begun else ""
         self.transaction: Transaction = outer.transaction if outer and not self.commits else Transaction()
 
-    async def enter(self) -> None:
+    async def enter(self, check: Callable[[bool], Awaitable[str]]) -> None:
+        """`check` is the read check. It is told whether to look afresh, and returns the server that has passed.
+
+        It comes before the transaction's snapshot. The servers are compared inside the transaction, since only that
+        binds a pooler to one of them.
+        """
+        for afresh in (False, True):
+            checked = await check(afresh) if self.commits else ""
+            if await self._begin(checked):
+                self._open.setdefault(id(self._connection), self)
+                return
+        _break_off(self._connection)
+        raise Unavailable(_DEPOSED)
+
+    async def _begin(self, checked: str) -> bool:
+        """False if the connection leads to another server."""
+        connection, begun = self._connection, False
+        if self._savepoint:
+            await query(connection, f"SAVEPOINT {self._savepoint}")
         try:
-            await (
-                query(self._connection, f"SAVEPOINT {self._savepoint}") if self._savepoint else begin(self._connection)
-            )
-        except BaseException:
-            if not self._savepoint:  # The next block would take it for a caller's transaction, and never commit.
-                await roll_back(self._connection)
-            raise
-        self._open.setdefault(id(self._connection), self)
+            if not self._savepoint:
+                await begin(connection)
+            for statement in self._first_statements:
+                await query(connection, statement)
+            begun = not checked or await server_of(connection) == checked
+        finally:
+            if not begun:  # The next block would take it for a caller's transaction, and never commit.
+                await roll_back(connection, self._savepoint)
+        return begun
 
     def may_show_rows(self, error: BaseException) -> bool:
         """Whether the error that ends it may tell of what it has read, as a unique violation does."""
