@@ -20,7 +20,7 @@ from siteswitch_lab.locks import locked
 FOLDER_VARIABLE = "SITESWITCH_TEST_RESERVATIONS"
 RECORD = Path(__file__).with_name("cores.json")
 """The cores that each group of tests used for three quarters of its time. `make times` brings it up to date."""
-LOADED_CORES, OTHER_CORES = 6.0, 2.4
+LOADED_CORES, OTHER_CORES = 4.8, 1.8
 """For a group with no record."""
 SLACK_CORES = 0.3
 """For commands that end too soon to be sampled."""
@@ -46,6 +46,11 @@ def held_in(folder):
 def fits(cores, held, machine):
     """A group that is too large for the machine runs alone."""
     return not held or sum(each.cores for each in held) + cores <= machine
+
+
+def cores_to_be_had():
+    """This process's cores, less the share that a virtual machine's host has given to others since the last call."""
+    return len(os.sched_getaffinity(0)) * (1 - psutil.cpu_times_percent().steal / 100)
 
 
 def cores_of(item):
@@ -77,6 +82,6 @@ class Reserver:
 
     def _reserve(self, wanted):
         with locked(self._folder / "turn"):
-            while not fits(wanted.cores, held_in(self._folder).values(), len(os.sched_getaffinity(0))):
+            while not fits(wanted.cores, held_in(self._folder).values(), cores_to_be_had()):
                 time.sleep(0.2)
             write_private(self._file, json.dumps(wanted))
