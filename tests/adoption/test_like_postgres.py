@@ -1,7 +1,6 @@
 """Through the gateway, an adopted database answers as a plain one does."""
 
 import asyncio
-import contextlib
 import threading
 
 import asyncpg
@@ -172,7 +171,6 @@ async def test_the_standby_grants_no_lock_on_a_row(app, connect):
         await fetching.close()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Only the gateway looks for row locks.")
 async def test_the_standby_grants_no_lock_on_a_row_to_a_program_s_own_connection(app, connect):
     await app.agree("jobs")
     async with app.guard(app.standby) as opened, app.connect(app.standby) as connection:
@@ -181,14 +179,46 @@ async def test_the_standby_grants_no_lock_on_a_row_to_a_program_s_own_connection
                 assert await connection.fetch("SELECT id FROM jobs FOR UPDATE")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="An advisory lock holds at one site only.")
-def test_the_standby_grants_no_advisory_lock_that_the_writer_s_client_holds(app, connect):
-    take = "SELECT pg_try_advisory_lock(7)"
+@pytest.mark.parametrize("prepare", [False, True])
+@pytest.mark.parametrize(
+    "take",
+    [
+        "SELECT pg_try_advisory_lock(7)",
+        "SELECT pg_advisory_xact_lock(7)",
+        "DO 'BEGIN PERFORM pg_advisory_lock(7); END'",
+    ],
+)
+def test_the_standby_grants_no_advisory_lock_that_the_writer_s_client_holds(app, connect, take, prepare):
     with connect() as holder, connect(app.standby) as rival:
-        assert value(holder, take)
-        with contextlib.suppress(psycopg.errors.ReadOnlySqlTransaction):
-            if value(rival, take):
-                pytest.fail("Both hold the lock.")
+        assert value(holder, "SELECT pg_try_advisory_lock(7)")
+        with pytest.raises(psycopg.errors.ReadOnlySqlTransaction, match="advisory lock"):
+            rival.execute(take, prepare=prepare)
+        assert rival.closed
+        assert value(holder, "SELECT pg_advisory_unlock(7)")
+
+
+def test_the_standby_s_look_at_locks_takes_no_snapshot_too_early(app, connect):
+    with connect(app.standby) as client:
+        for sql in ("BEGIN", "SET lock_timeout = 0", "LOCK own_sales", "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE"):
+            client.execute(sql)
+        assert value(client, "SHOW transaction_isolation") == "serializable"
+
+
+async def test_a_switch_ends_the_holders_of_advisory_locks_and_no_other_session(app, connect):
+    with (
+        connect() as holder,
+        connect() as reader,
+        psycopg.connect(Gateways(app).url(app.standby, MIGRATIONS_PORT), autocommit=True) as tool,
+    ):
+        assert value(holder, "SELECT pg_try_advisory_lock(7)") and value(tool, "SELECT pg_try_advisory_lock(8)")
+        assert value(tool, "SELECT pg_advisory_unlock(8)")
+        await asyncio.to_thread(app.switch)
+        free = "SELECT WHERE NOT EXISTS (SELECT FROM pg_locks WHERE (locktype, objid) = ('advisory', 7))"
+        await app.until(lambda: app.rows(app.standby, free))
+        with pytest.raises(psycopg.OperationalError):
+            holder.execute("SELECT")
+        assert value(reader, "SELECT 1") == 1
+    await asyncio.to_thread(app.switch)
 
 
 def test_a_temporary_table_like_an_adopted_one_draws_no_id_at_the_standby(app, connect):
@@ -201,14 +231,19 @@ def test_a_temporary_table_like_an_adopted_one_draws_no_id_at_the_standby(app, c
         assert client.execute("TABLE scratch").fetchall() == [(7,)]
 
 
-def test_the_standby_can_note_its_sequences_in_a_table_of_its_own(app, connect):
+def test_the_standby_reads_its_sequences_and_writes_its_own_tables(app, connect):
     with connect(app.standby) as client:
-        assert client.execute("CREATE TABLE own_counts AS SELECT last_value FROM pg_sequences").rowcount > 4
+        assert client.execute("SELECT last_value FROM pg_sequences").rowcount > 4
+        client.execute("CREATE TABLE own_counts AS SELECT last_value FROM lines_id_seq")
+        for prepare in (False, True):
+            client.execute("DO $$ BEGIN INSERT INTO own_counts VALUES (7); END $$", prepare=prepare)
+            with pytest.raises(psycopg.errors.InvalidTransactionTermination):
+                client.execute("DO $$ BEGIN PERFORM setval('lines_id_seq', 5000); COMMIT; END $$", prepare=prepare)
+        assert value(client, "SELECT count(*) FROM own_counts") == 3
         with pytest.raises(psycopg.errors.ReadOnlySqlTransaction):
             client.execute("SELECT setval('lines_id_seq', 5000, false)")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/discard-hides-a-setval.md")
 def test_the_standby_refuses_a_setval_that_its_session_has_forgotten(app, connect):
     with connect(app.standby) as client, pytest.raises(psycopg.errors.ReadOnlySqlTransaction):
         client.execute("BEGIN; SELECT setval('tickets_id_seq', 5000); DISCARD SEQUENCES; COMMIT")
@@ -279,20 +314,18 @@ def ids_after_a_failover(app, connect):
     )
     with connect() as client, connect(user="deputy") as deputy, connect(user="visitor") as visitor:
         app.lab.cut("east", "west")
+        # It comes first, since the journal then hears of every sequence.
+        client.execute("DO $$ BEGIN PERFORM setval('events_id_seq', 900000000); COMMIT; END $$")
         client.execute("SELECT setval('orders_id_seq', 900000000)")
         client.execute("INSERT INTO jobs VALUES (3); SELECT setval('users_id_seq', 900000001, false)")
         deputy.execute("SET ROLE shop; SELECT setval('lines_id_seq', 900000000)")
         client.execute("BEGIN; SELECT setval('tickets_id_seq', 900000000); DISCARD SEQUENCES; COMMIT")
         visitor.execute("SELECT reserve()")
-        client.execute("DO $$ BEGIN PERFORM setval('events_id_seq', 900000000); COMMIT; END $$")
     app.lab.cut(app.writer, "witness")
     app.fail_over()
     with connect() as client:
         tables = ("orders", "users", "lines", "tickets", "bills", "events")
         return {table: value(client, f"INSERT INTO {table} DEFAULT VALUES RETURNING id") for table in tables}
-
-
-UNTOLD = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/failover-lost-a-setval.md")
 
 
 @pytest.mark.parametrize(
@@ -302,8 +335,8 @@ UNTOLD = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="jo
         pytest.param("users", id="beside a row"),
         pytest.param("lines", id="after SET ROLE"),
         pytest.param("tickets", id="before DISCARD SEQUENCES"),
-        pytest.param("bills", id="with a function's rights alone", marks=UNTOLD),
-        pytest.param("events", id="in a block that commits", marks=UNTOLD),
+        pytest.param("bills", id="with a function's rights alone"),
+        pytest.param("events", id="in a block that commits"),
     ],
 )
 def test_a_failover_loses_no_setval(ids_after_a_failover, table):

@@ -91,6 +91,9 @@ class Referee:
 
     writable = readable = may_read
 
+    async def announce_numbers(self, moved):
+        pass
+
     async def expect_read(self):
         if not self.has_lease:
             raise Unavailable("No lease.")

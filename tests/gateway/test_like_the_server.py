@@ -12,6 +12,7 @@ import pytest
 from gateway.raw_client import FLUSH, SYNC, connect
 
 from siteswitch.frontends.gateway.sql import wire
+from siteswitch.frontends.gateway.sql.requests import Requests
 
 SEEDS = int(os.environ.get("SITESWITCH_GATEWAY_SEEDS", 60))
 WRITES = [
@@ -139,7 +140,12 @@ async def talk(port, batches, rng):
         return gist(await raw.until(b""))
 
 
-async def test_random_conversations(server_lab, gateway):
+@pytest.mark.parametrize("is_writer", [True, False])
+async def test_random_conversations(server_lab, gateway, is_writer, monkeypatch):
+    """A site that does not write looks at the locks of each query too."""
+    gateway.writable, gateway.readable = lambda: is_writer, lambda: False
+    monkeypatch.setattr(Requests, "_code", lambda *_: "40001")  # As the server refuses the number 13.
+
     async def differ(batches):
         direct, through = [await talk(port, batches, rng) for port in (server_lab.port, gateway.port)]
         direct = retracted(direct, through)

@@ -17,7 +17,7 @@ from django.db import InterfaceError, OperationalError, connections, migrations,
 from django.db.migrations.loader import MigrationLoader
 
 from siteswitch.django.scope import second_runs
-from siteswitch.django.sources import is_control, is_plain
+from siteswitch.django.sources import is_control, is_plain, text_of
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.versions import epoch_of, pack
 
@@ -173,10 +173,12 @@ def _lead(on_rows_only: Callable[[], None], run: Callable[..., None], label: str
         return result
 
     def watch(execute: Callable[..., Any], sql: Any, *rest: Any) -> Any:
-        text = sql if isinstance(sql, str) else sql.as_string(connection.connection)
+        text = text_of(sql, connection.connection)
         if is_plain(text) or (is_control(text) and ";" not in text):
             return execute(sql, *rest)
-        verdicts.append(connection.in_atomic_block)
+        if connection.is_alone:  # It commits by itself, and nothing may be sent in its transaction.
+            verdicts.append(False)
+            return execute(sql, *rest)
         return counting(partial(execute, sql, *rest))
 
     if connection.in_atomic_block:

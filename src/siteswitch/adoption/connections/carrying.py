@@ -195,16 +195,24 @@ class Transactions:
             except Unreachable as error:
                 raise Unavailable("The journal did not confirm that a table has changed.") from error
 
-    async def announce_numbers(self, numbers: Numbers) -> None:
-        """Of sequences that a transaction has moved, as by `setval`, and whose numbers none of its rows carries."""
+    async def announce_numbers(self, moved: Numbers | None) -> None:
+        """Of sequences that a transaction has moved, as by `setval`, and whose numbers none of its rows carries.
+
+        None stands for all, after a routine that may have committed by itself.
+        """
         await self._floors()
-        state = self._lease.holder.state
-        if state and state.writer == self._site.name:
+        state, tables = self._lease.holder.state, self._site.stores.tables()
+        if state and state.writer == self._site.name and tables:
+            with asking_the_database():
+                numbers = await tables.present_numbers(moved)
             try:
-                await self._amend(NoteTables(self._site.name, moved=numbers))
+                if numbers:
+                    await self._amend(NoteTables(self._site.name, moved=numbers))
             except Unreachable as error:
                 await self._writer.admission.expect()
                 raise Unavailable("The journal did not confirm that a sequence has moved.") from error
+        elif moved is None:
+            await self._writer.admission.expect()
 
     async def begin_sequel(self, name: str) -> None:
         """Asks a planned switch to wait for the writes that follow the next commit. Raises if it is too late."""

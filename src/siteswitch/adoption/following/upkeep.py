@@ -30,6 +30,7 @@ def duties(site: Site) -> Iterator[tuple[str, Callable[[], Awaitable[None]], flo
             yield f"watching the locks of {shard_name(number)}", partial(_end_intruders, tables), 1
     if tables := site.stores.tables():
         yield "marking the standby's tables", partial(_mark_standby, site, tables), 0.2
+        yield "ending the holders of locks", partial(_end_lock_holders, site, tables), 0.5
         yield "watching the tables' definitions", partial(_watch, site, tables), 0.5
         yield "watching for deferred triggers", partial(_watch_triggers, tables), 0.5
         yield "catching up with adoptions", partial(adoptions.catch_up, site, tables), 0.5
@@ -42,6 +43,12 @@ def duties(site: Site) -> Iterator[tuple[str, Callable[[], Awaitable[None]], flo
 async def _end_intruders(tables: Tables) -> None:
     for user in await tables.end_intruders():
         log.warning("ended a session of the user %r, which held one of the harness's advisory locks", user)
+
+
+async def _end_lock_holders(site: Site, tables: Tables) -> None:
+    if await tables.is_upgraded():
+        for user in await tables.call("end_lock_holders", site.journal.state.writer == site.name):
+            log.warning("ended a session of the user %r, which held an advisory lock as the writes moved away", user)
 
 
 async def _mark_standby(site: Site, tables: Tables) -> None:

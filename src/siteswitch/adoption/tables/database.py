@@ -15,6 +15,7 @@ from msgspec import Struct
 
 from siteswitch.adoption.tables.file_notes import LEAVES_WORK
 from siteswitch.config import RowsConfig
+from siteswitch.protocol.adoptions import Numbers
 from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.layouts import Adopted, Layout, Role, Table
@@ -40,6 +41,7 @@ _SCRIPTS = (
     "sequences",
     "watching",
     "capture",
+    "locks",
     "deferred",
     "placing",
     "drafts",
@@ -451,6 +453,12 @@ class Tables:
         sql = """INSERT INTO bookmarks AS b SELECT * FROM unnest($1::text[], $2::bigint[]) ON CONFLICT (name)
                  DO UPDATE SET value = excluded.value WHERE b.value::bigint < excluded.value::bigint"""
         await self.database.fetch(sql, list(versions), list(versions.values()))
+
+    async def present_numbers(self, wanted: Numbers | None) -> Numbers:
+        if not await self.is_upgraded():
+            return {}
+        numbers: Numbers = json.loads(await self.call("present_numbers", wanted and json.dumps(wanted)))
+        return numbers
 
     async def take_numbers(self, other: "Tables") -> None:
         """Raises the sequences above all that the other site's have reached, and takes its notes that still matter.

@@ -84,6 +84,9 @@ class Guarded:
             with suppress(GuardError):
                 await self._guard.expect_write()
 
+    async def announce_sequences(self) -> None:
+        await self._guard.transactions.announce_numbers(None)
+
     async def commit(self, transaction: Transaction) -> None:
         with counted("commit"):
             journal = self._guard.transactions

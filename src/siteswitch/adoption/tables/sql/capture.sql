@@ -66,6 +66,8 @@ BEGIN
         END IF;
         IF TG_OP = 'DELETE' THEN  -- Its commit is acknowledged as a delete, whatever rows it ends with.
             PERFORM pg_advisory_xact_lock_shared(21335, -25);
+            INSERT INTO pending VALUES ('tried', TG_ARGV[0]);  -- So the guard must make that commit too.
+            PERFORM watch();
         END IF;
         naming := (key_sql(TG_RELID)).naming;
         EXECUTE 'INSERT INTO pending ' || concat_ws(' UNION ',
@@ -114,13 +116,13 @@ BEGIN
         DELETE FROM pending WHERE xid = NEW.xid AND what = 'watch' AND kind = 'probe';
         RETURN NULL;
     END IF;
-    IF EXISTS (SELECT FROM pending WHERE xid = NEW.xid AND what IN ('changed', 'observed', 'notes')) THEN
+    IF EXISTS (SELECT FROM pending WHERE xid = NEW.xid AND what IN ('changed', 'tried', 'observed', 'notes')) THEN
         IF NEW.name IS DISTINCT FROM statement OR NOT is_committing() THEN
             SET CONSTRAINTS siteswitch_tables.finish DEFERRED;
             INSERT INTO pending VALUES ('watch', NULL, statement);
             RETURN NULL;
         END IF;
-        SELECT kind INTO stray FROM pending WHERE xid = NEW.xid AND what = 'changed' LIMIT 1;
+        SELECT kind INTO stray FROM pending WHERE xid = NEW.xid AND what IN ('changed', 'tried') LIMIT 1;
         IF FOUND THEN
             RAISE insufficient_privilege USING
                 MESSAGE = format('siteswitch refuses this change to %s: it has no epoch and no intent', substr(stray, 7)),
@@ -198,38 +200,4 @@ BEGIN
     RETURN NULL;
 EXCEPTION WHEN SQLSTATE 'SW001' THEN
     RETURN refusal;
-END $$;
-
--- Whether the transaction has run a statement that writes to an adopted table, if a RESET ALL has cleared the settings that
--- say so; and whether it has moved the sequence of one that it has not altered. Only the writer may acknowledge either.
-CREATE FUNCTION has_tried(OUT tables boolean, OUT sequences boolean) LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
-DECLARE
-    used oid[];
-    altered oid[];
-BEGIN
-    SELECT bool_or((locktype, classid, objid) = ('advisory', 21335, (-24)::oid)),
-           array_agg(relation) FILTER (WHERE mode = 'RowExclusiveLock'),
-           array_agg(relation) FILTER (WHERE mode IN ('ShareRowExclusiveLock', 'AccessExclusiveLock'))
-    INTO tables, used, altered FROM pg_locks WHERE pid = pg_backend_pid();
-    sequences := (
-        SELECT bool_or(was_moved_here(seqrelid)) FROM pg_sequence JOIN pg_depend ON (classid, objid) = ('pg_class'::regclass, seqrelid)
-        WHERE seqrelid = ANY (used) AND deptype IN ('a', 'i') AND (ARRAY[seqrelid, refobjid] && altered) IS NOT TRUE
-          AND refobjid IN (SELECT relation FROM adopted WHERE enforced));
-END $$;
-
--- For the gateway, at a site that does not write. A lock here keeps out none of the writer's clients, so it must not pass
--- for one that does. A foreign key of a table that is left out takes such locks too, and means only this site's rows.
-CREATE FUNCTION expect_no_row_locks() RETURNS void LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
-DECLARE
-    locked text;
-BEGIN
-    WITH held AS (SELECT relation, mode FROM pg_locks WHERE pid = pg_backend_pid())
-    SELECT substr(kind, 7) INTO locked FROM held JOIN adopted a USING (relation)
-    WHERE mode = 'RowShareLock' AND enforced AND NOT (SELECT writable FROM fence) AND NOT EXISTS (
-        SELECT FROM held child JOIN pg_constraint ON conrelid = child.relation
-        WHERE confrelid = a.relation AND child.mode NOT IN ('AccessShareLock', 'RowShareLock'));
-    IF FOUND THEN
-        RAISE read_only_sql_transaction USING
-            MESSAGE = format('siteswitch refuses to lock rows of %s: this site takes no writes now', locked);
-    END IF;
 END $$;

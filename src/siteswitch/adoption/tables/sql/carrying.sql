@@ -131,7 +131,7 @@ CREATE FUNCTION rows_to_carry(most integer, most_bytes bigint, proof bigint, OUT
 RETURNS SETOF record LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
 BEGIN
     PERFORM expect_guard('read', proof);
-    DELETE FROM pending WHERE xid = pg_current_xact_id() AND what = 'observed';
+    DELETE FROM pending WHERE xid = pg_current_xact_id() AND what IN ('observed', 'tried');
     IF (SELECT count(*) > most FROM (SELECT DISTINCT p.kind, p.name FROM pending p
                                      WHERE xid = pg_current_xact_id() AND what = 'changed') names) THEN
         RETURN NEXT;

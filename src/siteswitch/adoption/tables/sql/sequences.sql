@@ -43,44 +43,32 @@ BEGIN
     INSERT INTO drawn SELECT of, reached WHERE coalesce(reached > highest_drawn(of), reached IS NOT NULL);
 END $$;
 
--- Whether this session may have moved it past all that is noted. Its lock does not say so, since reading takes the same.
-CREATE FUNCTION was_moved_here(sequence regclass) RETURNS boolean LANGUAGE plpgsql AS $$
-DECLARE
-    ahead numeric := coalesce(last_number(sequence)::numeric - highest_drawn(sequence), 1);
-BEGIN
-    RETURN ahead > 0 AND currval(sequence) IS NOT NULL;
-EXCEPTION WHEN object_not_in_prerequisite_state THEN  -- `setval(..., false)` leaves no `currval`.
-    RETURN ahead > 1 AND pg_sequence_last_value(sequence) IS NULL;
-END $$;
-
--- DISCARD SEQUENCES makes a session forget its `currval`, so at the writer the sequence's lock is reason enough.
-CREATE FUNCTION may_have_set(sequence regclass) RETURNS boolean LANGUAGE plpgsql AS $$
-BEGIN
-    RETURN pg_sequence_last_value(sequence) IS NULL OR currval(sequence) IS NOT NULL;
-EXCEPTION WHEN object_not_in_prerequisite_state THEN
-    RETURN EXISTS (SELECT FROM fence WHERE writable);
-END $$;
-
--- With its own rights, or after SET ROLE.
-CREATE FUNCTION caller_may_use(sequence regclass) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
-BEGIN
-    IF has_sequence_privilege(caller(), sequence, 'SELECT, USAGE, UPDATE') THEN
-        RETURN true;
-    END IF;
-    RETURN EXISTS (SELECT FROM pg_roles r WHERE pg_has_role(caller(), r.oid, 'MEMBER')
-                   AND has_sequence_privilege(r.oid, sequence, 'SELECT, USAGE, UPDATE'));
-END $$;
-
--- As `all_numbers`, for those of the `used` sequences that this session may have moved.
-CREATE FUNCTION moved_numbers(used regclass[]) RETURNS jsonb LANGUAGE plpgsql AS $$
+-- As `all_numbers`, for the sequences that this transaction has locked, and so may have set. Its caller may have no right
+-- to know a number, so each is null, and the guard asks `present_numbers`. But only this session sees one that it has altered.
+CREATE FUNCTION moved_numbers(used regclass[], altered regclass[]) RETURNS jsonb LANGUAGE plpgsql AS $$
 BEGIN
     RETURN (
         WITH own AS MATERIALIZED (
-            SELECT kind, q.name, q.sequence FROM unnest(used) u, LATERAL (SELECT * FROM sequences WHERE sequence = u OFFSET 0) q
+            SELECT kind, q.name, q.sequence
+            FROM unnest(used || altered) u, LATERAL (SELECT * FROM sequences WHERE sequence = u OFFSET 0) q
             JOIN adopted USING (relation) WHERE enforced)
         SELECT coalesce(jsonb_object_agg(kind, numbers), '{}') FROM (
-            SELECT kind, jsonb_object_agg(name, last_number(sequence)) AS numbers FROM own
-            WHERE caller_may_use(sequence) AND may_have_set(sequence) GROUP BY kind) kinds);
+            SELECT kind, jsonb_object_agg(name, CASE WHEN sequence = ANY (altered) THEN last_number(sequence) END) AS numbers
+            FROM own GROUP BY kind) kinds);
+END $$;
+
+-- For the guard's own connection, which sees a `setval` that has yet to commit. If none is `wanted`, it reads them all.
+-- Then it passes over a sequence that is being altered, since that may be the work of the very transaction that waits for it.
+CREATE FUNCTION present_numbers(wanted jsonb) RETURNS jsonb LANGUAGE plpgsql WITH SETTINGS AS $$
+BEGIN
+    RETURN (
+        WITH own AS MATERIALIZED (
+            SELECT kind, q.name, q.sequence FROM adopted a, LATERAL (SELECT * FROM sequences WHERE relation = a.relation OFFSET 0) q
+            WHERE enforced AND (wanted IS NULL OR wanted ? kind) AND CASE WHEN wanted IS NOT NULL THEN wanted->kind ? q.name
+                ELSE q.sequence NOT IN (SELECT relation FROM pg_locks WHERE (locktype, mode) = ('relation', 'AccessExclusiveLock')) END)
+        SELECT coalesce(jsonb_object_agg(kind, numbers), '{}') FROM (
+            SELECT kind, jsonb_object_agg(name, coalesce((wanted->kind->>name)::bigint, last_number(sequence))) AS numbers
+            FROM own GROUP BY kind) kinds);
 END $$;
 
 -- Only for the writer. The standby's sequences are ahead by numbers that nobody drew.

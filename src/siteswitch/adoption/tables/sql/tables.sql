@@ -57,6 +57,7 @@ CREATE INDEX ON drawn (sequence, number);
 --   copying            `adopt` carries rows that it has not changed
 --   fitting            the harness itself is changing the kind's table
 --   notes, numbers     `name` has the JSON that the transaction's rows will carry; so it does for `settings`
+--   tried              the application ran a DELETE, whether or not a row matched
 --   watch              its trigger runs `finish`
 --   round, probe, early  see deferred.sql
 CREATE UNLOGGED TABLE pending (

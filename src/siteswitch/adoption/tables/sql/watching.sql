@@ -244,7 +244,7 @@ BEGIN
     IF FOUND THEN
         RETURN;
     END IF;
-    numbers := moved_numbers(written || altered);
+    numbers := moved_numbers(written, altered);
     PERFORM mend_sequences(a, altered), note_positions(relation) FROM adopted a WHERE enforced AND relation IN (
         SELECT refobjid FROM pg_depend JOIN pg_sequence ON seqrelid = objid
         WHERE classid = 'pg_class'::regclass AND objid = ANY ((written || altered)::oid[])

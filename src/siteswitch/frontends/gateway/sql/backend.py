@@ -9,10 +9,10 @@ from collections import deque
 from collections.abc import Callable
 from enum import Enum, auto
 
+from siteswitch.adoption.connections.statements import Dialect
 from siteswitch.adoption.connections.transactions import RAISED
 from siteswitch.frontends.gateway.sql import wire
 from siteswitch.frontends.gateway.sql.inbox import PIECE_BYTES
-from siteswitch.frontends.gateway.sql.statements import Dialect
 
 
 class Client(Enum):
@@ -40,6 +40,8 @@ _BLIND_ERRORS = (b"25", b"40", b"55", b"57")
 """The server's own errors of these classes tell nothing of rows: a transaction's state, locks, cancels."""
 _TELLS_OF_ROWS = re.compile(rb"SELECT|FETCH|MOVE|CALL|DO|.* 0$")
 """Such tags. The count of a statement that has changed rows holds only if they commit, which waits for all before."""
+_STEERS = re.compile(rb"BEGIN|START|SAVEPOINT|RELEASE|ROLLBACK|COMMIT|SET|RESET|SHOW|LOCK|DISCARD|DEALLOCATE")
+"""A statement with such a tag has run no query. Nor may the gateway run one after it, since that takes the snapshot."""
 _UNCONFIRMED_BYTES = 1 << 20
 _SUCCESSES = b"Cs"
 """CommandComplete and PortalSuspended."""
@@ -59,6 +61,8 @@ class Backend:
         self.in_block = self.aborted = self.skipping = self.copying = False
         self.tag = b""
         """Of the last CommandComplete. A portal that is suspended counts as a FETCH."""
+        self.has_queried = False
+        """The client has run a query since its locks were last looked at."""
         self.failed = False
         """There has been an error since the client was last told that the session is ready."""
         self.shows_rows = False
@@ -194,6 +198,8 @@ class Backend:
             self.in_block |= self.tag in (b"BEGIN", b"START TRANSACTION")
         elif kind in _SUCCESSES:
             self.tag = b"FETCH"
+        if kind in b"CsV" and isinstance(sink, Client):
+            self.has_queried |= kind == ord("V") or not _STEERS.match(self.tag)
         if isinstance(sink, list):
             sink.append(reply)
         elif sink is Client.AS_THEY_ARE:

@@ -41,5 +41,8 @@ class Host(Protocol):
     async def await_opening(self) -> None:
         """Wait, if this site is about to take the writes."""
 
+    async def announce_sequences(self) -> None:
+        """After a routine that may have set one and committed. Raises `Refused`."""
+
     async def commit(self, transaction: Transaction) -> None:
         """As `Guard.commit`. It runs inside the session, so it may await only the transaction and `outside`."""

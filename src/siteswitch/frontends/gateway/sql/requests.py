@@ -1,17 +1,13 @@
 """Passes a client's requests on, and stops at each that would commit.
 
 There it asks the server whether the transaction has written. If so the guard commits it, and the client hears nothing
-of the commit until the guard has returned.
+of the commit until the guard has returned. At a site that does not write, it also asks which locks each query took.
 """
 
 from collections.abc import Callable, Sequence
 from functools import partial
 
-from siteswitch.frontends.gateway.sql import wire
-from siteswitch.frontends.gateway.sql.backend import Client
-from siteswitch.frontends.gateway.sql.channel import Channel, outside
-from siteswitch.frontends.gateway.sql.host import Host
-from siteswitch.frontends.gateway.sql.statements import (
+from siteswitch.adoption.connections.statements import (
     COMMITS,
     ENDINGS,
     NEED_A_BLOCK,
@@ -21,6 +17,10 @@ from siteswitch.frontends.gateway.sql.statements import (
     parts_of,
     verb_of,
 )
+from siteswitch.frontends.gateway.sql import wire
+from siteswitch.frontends.gateway.sql.backend import Client
+from siteswitch.frontends.gateway.sql.channel import Channel, outside
+from siteswitch.frontends.gateway.sql.host import Host
 from siteswitch.frontends.gateway.sql.transaction import SYNC, Transaction, own
 from siteswitch.frontends.gateway.sql.wire import NAME_BYTES, Fatal, ServerError
 from siteswitch.guard.errors import InvalidRequest, Refused, WrongSite
@@ -32,6 +32,8 @@ _OWN_COMMIT = own(b"COMMIT")
 _COMMITTED = wire.message(wire.COMPLETE, b"COMMIT\0")
 _ALREADY_IN_A_BLOCK = b"25001"
 _MAX_NAMES = 4096
+_MAX_STATEMENTS = 50_000
+"""In one query. Every other session waits while they are scanned, and so does the renewal of the lease."""
 _UNSURE_OF_QUOTING = (
     "The gateway cannot split this query, since client_encoding or standard_conforming_strings may have just changed. "
     "Send its statements one at a time."
@@ -68,6 +70,8 @@ class Requests:
         """The server has had a request since it was last ready."""
         self._executed = False
         """And has run a statement that a Sync would commit, unless it is in a block."""
+        self._may_have_committed = False
+        """A routine has run outside a block."""
         self._unreported = False
         """It may have changed a setting, of which it tells only when it is next ready."""
 
@@ -82,6 +86,7 @@ class Requests:
             elif kind == wire.FLUSH:
                 await channel.replies()
                 if not channel.inbox.buffer.startswith(SYNC):  # A success that has been sent cannot be retracted.
+                    await self._vet_locks(amid_requests=True)
                     backend.release()
             elif not backend.skipping and kind not in (wire.COPY_DATA, wire.COPY_DONE, wire.COPY_FAIL):
                 if not (self._begun or backend.in_block or self._host.writable()):
@@ -117,14 +122,44 @@ class Requests:
 
     def _send(self, verb: Verb, sink: Client, *requests: bytes) -> None:
         self._backend.send(sink, *requests)
-        if verb in (Verb.DEALLOCATE, Verb.SIMPLE):
+        if verb in (Verb.DEALLOCATE, Verb.ROUTINE, Verb.SIMPLE):
             self._transaction.has_probe = False
+
+    def _is_standby(self) -> bool:
+        """Or about to be. A migration is exempt, since its tool runs at both sites and takes its lock at each."""
+        return not (self._host.writable() or self._host.drafts)
+
+    async def _vet_locks(self, *, amid_requests: bool = False) -> None:
+        """Before a query's result is released, and before its transaction ends."""
+        backend = self._backend
+        if not self._is_standby():
+            return
+        await self._channel.replies()
+        if backend.has_queried and not backend.aborted:
+            backend.has_queried = False
+            try:
+                await self._transaction.expect_no_locks(amid_requests=amid_requests)
+            except ServerError as error:
+                backend.retract()
+                self._refuse(error.reply)
+
+    async def _before_routine(self) -> None:
+        """Only the writer lets one commit by itself, since no lock would be left to tell what it has done."""
+        if self._backend.in_block or self._host.drafts:
+            return
+        if self._is_standby():
+            await self._channel.replies()
+            if not self._backend.skipping:
+                await self._transaction.forbid_commits()
+        else:
+            self._may_have_committed = True
 
     async def _ready(self) -> None:
         self._backend.complete()
         self._backend.release()
         await self._channel.confirm()  # While the session still knows whether it has committed.
-        self._begun = self._executed = self._unreported = False
+        self._begun = self._executed = self._unreported = self._backend.has_queried = False
+        self._may_have_committed &= self._backend.in_block
         if not self._backend.in_block:
             self._portals.clear()
         self._backend.tell_ready()
@@ -134,6 +169,8 @@ class Requests:
         if len(request) != len(portal) + 10:
             raise Fatal("08P01", "An Execute message is malformed.")
         await self._check(verb := self._portals.of(portal))
+        if verb is Verb.ROUTINE:
+            await self._before_routine()
         if verb in COMMITS and (backend.in_block or (self._executed and verb is Verb.COMMIT)):
             committed = await self._guard([request, SYNC], portal=portal[:NAME_BYTES])
             if committed is not None:
@@ -158,20 +195,14 @@ class Requests:
         backend = self._backend
         if backend.committed and not (self._begun or backend.skipping):
             return await self._ready()  # The commit had its own Sync, and its success must not depend on another.
+        if self._executed and not backend.in_block:
+            await self._vet_locks(amid_requests=True)
         if backend.in_block or not self._executed or await self._guard(_OWN_COMMIT, implicit=True) is None:
             await self._end_unguarded([SYNC])
         return await self._answer()
 
     async def _answer(self) -> None:
-        """As a replica does, a site that takes no writes refuses a query that has locked rows."""
-        backend = self._backend
-        has_read = backend.in_block and not backend.aborted and backend.tag.startswith((b"SELECT", b"FETCH"))
-        if has_read and not (self._host.drafts or self._host.writable()):
-            try:
-                await self._transaction.expect_no_row_locks()
-            except ServerError as error:
-                backend.retract()
-                self._refuse(error.reply)
+        await self._vet_locks()
         await self._ready()
 
     async def _run_to_ready(self, request: bytes) -> None:
@@ -188,7 +219,10 @@ class Requests:
             return await self._pass_whole(Verb.OTHER, request)
         if request.find(0, 5) != len(request) - 1:
             raise Fatal("08P01", "A Query message is malformed.")
-        parts = parts_of(sql := request[5:-1], backend.dialect)
+        try:
+            parts = parts_of(sql := request[5:-1], backend.dialect, _MAX_STATEMENTS)
+        except InvalidRequest as error:
+            raise Fatal("54000", str(error)) from error
         verb = parts[0].verb
         self._statements.pop(b"", None)
         self._portals.pop(b"", None)
@@ -198,6 +232,8 @@ class Requests:
         await self._check(verb)
         if backend.in_block or verb not in ORDINARY:
             return await self._pass_whole(verb, request)
+        if verb is Verb.ROUTINE:
+            await self._before_routine()
         # As an extended query it stays uncommitted until the Sync. A BEGIN would do that too, but break VACUUM.
         self._send(verb, Client.AS_SIMPLE, *_BEFORE_SIMPLE, wire.parse(_SIMPLE, sql), *_RUN_SIMPLE)
         if verb is Verb.COPY:
@@ -228,6 +264,7 @@ class Requests:
             if hidden and verb in NEED_A_BLOCK:  # The server refuses it, in its own words, once there is none.
                 await self._transaction.roll_back()
             await self._run_part(verb, request, hidden=hidden)
+            await self._vet_locks()
             hidden = hidden and backend.in_block and (verb is not Verb.BEGIN or backend.failed)
             if backend.failed:
                 break
@@ -273,7 +310,11 @@ class Requests:
         if backend.aborted:
             await self._channel.replies()  # A ROLLBACK TO may be on its way.
         try:
-            if backend.aborted or not await transaction.has_written() or (implicit and backend.in_block):
+            has_written = not backend.aborted and await transaction.has_written()
+            if self._may_have_committed and not backend.aborted:
+                self._may_have_committed = False
+                await outside(self._host.announce_sequences)
+            if not has_written or (implicit and backend.in_block):
                 return None
             if portal is not None and await transaction.verb_in(portal) not in COMMITS:
                 return None

@@ -6,11 +6,12 @@ They have names, so that the client's unnamed statement and portal outlive them.
 from collections.abc import Callable, Sequence
 from typing import Any
 
+from siteswitch.adoption.connections.locks import NO_ADVISORY_LOCKS, must_end
+from siteswitch.adoption.connections.statements import Verb, verb_of
 from siteswitch.adoption.connections.transactions import NOTE_CONSTRAINTS, Driver
 from siteswitch.frontends.gateway.sql import wire
 from siteswitch.frontends.gateway.sql.channel import Channel
-from siteswitch.frontends.gateway.sql.statements import Verb, verb_of
-from siteswitch.frontends.gateway.sql.wire import ServerError
+from siteswitch.frontends.gateway.sql.wire import Fatal, ServerError
 
 _OWN, _PROBE = b"siteswitch", b"siteswitch_probe"
 _HAS_WRITTEN = b"""SELECT WHERE pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL
@@ -35,7 +36,7 @@ class Transaction(Driver):
     def __init__(self, channel: Channel) -> None:
         super().__init__()
         self._channel, self._backend = channel, channel.backend
-        self.has_probe = False
+        self.has_probe = self._stays_open = False
         self.commit_with: Sequence[bytes] = ()
         """What to send when the guard says COMMIT."""
 
@@ -52,11 +53,18 @@ class Transaction(Driver):
             raise ServerError(probed[-1])
         return self.has_probe and backend.tag == b"SELECT 1"
 
-    async def expect_no_row_locks(self) -> None:
-        """Inside a block. A row's lock gives the transaction a number, so one that has only read pays for one look."""
-        installed = "SELECT WHERE pg_catalog.to_regproc('siteswitch_tables.expect_no_row_locks') IS NOT NULL"
-        if await self.fetch(f"{installed} AND pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL"):
-            await self.fetch("SELECT FROM siteswitch_tables.expect_no_row_locks()")
+    async def expect_no_locks(self, *, amid_requests: bool) -> None:
+        """At a site that does not write. Amid the client's requests it sends no Sync, which could commit them."""
+        self._stays_open = amid_requests
+        try:
+            if await must_end(self):
+                raise Fatal("25006", NO_ADVISORY_LOCKS)
+        finally:
+            self._stays_open = False
+
+    async def forbid_commits(self) -> None:
+        """From PostgreSQL 18 on, what follows another statement with no Sync between them is in an implicit block."""
+        await self.run(own(b"SELECT")[:-1])
 
     async def mark_as_migration(self) -> None:
         """Between transactions, so that `place` waits for the next. The client may have freed the session's locks."""
@@ -108,7 +116,8 @@ class Transaction(Driver):
     async def fetch(self, sql: str, *numbers: int) -> Sequence[Any]:
         self.notice_sources.clear()
         if sql != "COMMIT":
-            return _rows(await self.run(own(sql.encode(), *(b"%d" % number for number in numbers))))
+            requests = own(sql.encode(), *(b"%d" % number for number in numbers))
+            return _rows(await self.run(requests[:-1] if self._stays_open else requests))
         await self.run(self.commit_with)
         if self._backend.tag != b"COMMIT":
             raise ConnectionError(f"The server answered a COMMIT with {self._backend.tag!r}.")

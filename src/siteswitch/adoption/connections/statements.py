@@ -4,16 +4,14 @@ To miss a commit is safe, since the tables' trigger then refuses it. To cut a st
 unsafe, since a user's text could become a statement. So whatever is in doubt stays in one piece.
 """
 
+import math
 import re
 from collections.abc import Iterator
 from enum import Enum, auto
 from itertools import islice
 from typing import NamedTuple
 
-from siteswitch.frontends.gateway.sql.wire import Fatal
-
-MAX_STATEMENTS = 50_000
-"""In one query. Every other session waits while they are scanned, and so does the renewal of the lease."""
+from siteswitch.guard.errors import InvalidRequest
 
 
 class Verb(Enum):
@@ -21,6 +19,8 @@ class Verb(Enum):
     COPY = auto()
     DEALLOCATE = auto()
     """It may drop prepared statements, the gateway's among them."""
+    ROUTINE = auto()
+    """Outside a block it may commit by itself. It may drop prepared statements too."""
     SIMPLE = auto()
     """It acts otherwise in the extended protocol, as several statements do, or a FETCH from a binary cursor."""
     SET_CONSTRAINTS = auto()
@@ -33,7 +33,7 @@ class Verb(Enum):
     ROLLBACK_AND_CHAIN = auto()
 
 
-ORDINARY = (Verb.OTHER, Verb.COPY, Verb.DEALLOCATE, Verb.SIMPLE)
+ORDINARY = (Verb.OTHER, Verb.COPY, Verb.DEALLOCATE, Verb.ROUTINE, Verb.SIMPLE)
 COMMITS = (Verb.COMMIT, Verb.COMMIT_AND_CHAIN)
 ENDINGS = (*COMMITS, Verb.ROLLBACK, Verb.ROLLBACK_AND_CHAIN)
 NEED_A_BLOCK = (Verb.SAVEPOINT, Verb.COMMIT_AND_CHAIN, Verb.ROLLBACK_AND_CHAIN)
@@ -56,7 +56,8 @@ _FIRST_WORDS = {
     word: verb
     for verb, words in {
         Verb.COPY: b"copy",
-        Verb.DEALLOCATE: b"deallocate discard do call",
+        Verb.DEALLOCATE: b"deallocate discard",
+        Verb.ROUTINE: b"do call",
         Verb.SIMPLE: b"fetch explain",
         Verb.SET_CONSTRAINTS: b"set",
         Verb.BEGIN: b"begin start",
@@ -111,15 +112,15 @@ def verb_of(statement: bytes) -> Verb:
     return Verb.OTHER
 
 
-def parts_of(sql: bytes, dialect: Dialect) -> list[Part]:
+def parts_of(sql: bytes, dialect: Dialect, most: float = math.inf) -> list[Part]:
     """Each statement that controls the transaction, and each run of ordinary statements between those."""
     if not _TEXT_AFTER_SEMICOLON.search(sql) or (dialect.encoding in _ASCII_INSIDE_CHARACTERS and not sql.isascii()):
         return [Part(verb_of(sql), 0, len(sql))]
     parts: list[Part] = []
     start, in_body = 0, False
     for count, end in enumerate(_ends(sql, dialect)):
-        if count > MAX_STATEMENTS:
-            raise Fatal("54000", f"A query may have {MAX_STATEMENTS:,} statements. Send them in several.")
+        if count > most:
+            raise InvalidRequest(f"A query may have {most:,} statements. Send them in several.")
         statement = sql[start:end]
         if first := next(_words(statement), b""):
             verb = Verb.OTHER if in_body else verb_of(statement)

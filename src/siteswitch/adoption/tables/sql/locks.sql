@@ -1,0 +1,75 @@
+-- What a transaction's locks say of it. PostgreSQL takes them whatever the statement's text, and no setting gives them back.
+
+-- An advisory lock or a row's lock keeps out only this site's clients, and a sequence that is set here is not set at the
+-- writer. So a site that does not write grants none of them.
+CREATE VIEW application_locks AS
+SELECT pid FROM pg_locks
+WHERE locktype = 'advisory' AND granted AND NOT (objsubid = 2 AND classid IN (21335, 21336, 21337))
+  AND database = (SELECT oid FROM pg_database WHERE datname = current_database());
+
+-- Names an adopted table whose rows the transaction has locked, or whose sequence it has used, and that it has not altered.
+-- A foreign key of a table that is left out locks rows too, and means only this site's.
+CREATE FUNCTION claimed_table() RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN (
+        WITH held AS MATERIALIZED (SELECT relation, mode FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation'),
+             altered AS (SELECT relation FROM held WHERE mode IN ('ShareRowExclusiveLock', 'AccessExclusiveLock'))
+        SELECT min(substr(kind, 7)) FROM adopted a
+        WHERE enforced AND a.relation NOT IN (TABLE altered) AND a.relation IN (
+            SELECT refobjid FROM held JOIN pg_sequence ON seqrelid = relation
+            JOIN pg_depend ON (classid, objid) = ('pg_class'::regclass, seqrelid)
+            WHERE mode = 'RowExclusiveLock' AND deptype IN ('a', 'i') AND seqrelid NOT IN (TABLE altered)
+            UNION ALL
+            SELECT relation FROM held parent WHERE mode = 'RowShareLock' AND NOT (SELECT writable FROM fence) AND NOT EXISTS (
+                SELECT FROM held child JOIN pg_constraint ON conrelid = child.relation
+                WHERE confrelid = parent.relation AND child.mode NOT IN ('AccessShareLock', 'RowShareLock'))));
+END $$;
+
+-- Whether the transaction has run a statement that writes to an adopted table, if a RESET ALL has cleared the settings that
+-- say so; and whether it has a `claimed_table`. Only the writer may acknowledge either.
+CREATE FUNCTION has_tried(OUT tables boolean, OUT sequences boolean) LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
+BEGIN
+    tables := EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND (locktype, classid, objid) = ('advisory', 21335, (-24)::oid));
+    sequences := claimed_table() IS NOT NULL;
+END $$;
+
+-- After each statement at a site that may not write, and before its result is shown. It refuses a `claimed_table`.
+-- True if the session must end, since it holds an advisory lock. It may have had that from before a move.
+CREATE FUNCTION vet_locks() RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
+DECLARE
+    claimed text;
+BEGIN
+    IF (SELECT writable FROM fence) OR NOT EXISTS (SELECT FROM adopted WHERE enforced AND relation IS NOT NULL) THEN
+        RETURN false;
+    ELSIF pg_backend_pid() IN (TABLE application_locks) THEN
+        RETURN true;
+    ELSIF pg_current_xact_id_if_assigned() IS NOT NULL THEN  -- Without one, it has at most read a sequence or drawn from it.
+        claimed := claimed_table();
+    END IF;
+    IF claimed IS NOT NULL THEN
+        RAISE read_only_sql_transaction USING MESSAGE = format(
+            'siteswitch refuses to lock rows of %s, or to use its sequences: this site takes no writes now', claimed);
+    END IF;
+    RETURN false;
+END $$;
+
+-- Once after each move from this site, it ends the sessions that hold advisory locks, and returns their users.
+-- An idle holder would go on believing that it keeps the others out.
+CREATE FUNCTION end_lock_holders(is_writer boolean) RETURNS text[] LANGUAGE plpgsql WITH SETTINGS AS $$
+BEGIN
+    IF is_writer THEN
+        INSERT INTO bookmarks VALUES ('grants advisory locks', 'yes') ON CONFLICT (name) DO NOTHING;
+        RETURN '{}';
+    END IF;
+    DELETE FROM bookmarks WHERE name = 'grants advisory locks';
+    IF NOT FOUND OR NOT EXISTS (SELECT FROM adopted WHERE enforced AND relation IS NOT NULL) THEN
+        RETURN '{}';
+    END IF;
+    RETURN ARRAY(
+        WITH holders AS MATERIALIZED (
+            SELECT pid, usename FROM pg_stat_activity JOIN pg_roles r ON r.oid = usesysid
+            WHERE pid IN (TABLE application_locks) AND application_name <> 'siteswitch'
+              AND (NOT rolsuper OR current_setting('is_superuser')::boolean)  -- Only a superuser may end another's session.
+              AND pid NOT IN (SELECT pid FROM pg_locks WHERE (locktype, classid) = ('advisory', 21337)))  -- Of `--migrations`.
+        SELECT usename::text FROM holders WHERE pg_terminate_backend(pid));
+END $$;
