@@ -39,6 +39,7 @@ TIMINGS = ["", "DEFERRABLE", "INITIALLY DEFERRED", "INITIALLY DEFERRED"]
 class Application:
     def __init__(self, seed):
         self.rng, self.schema = random.Random(seed), f"seed_{seed}"
+        self.naming = random.Random(f"names {seed}")
         self.types = {table: self.rng.choice(list(VALUES)) for table in TABLES}
         self.settings = [f"search_path = {self.schema}", *self.rng.sample(SETTINGS, 3)]
 
@@ -82,7 +83,11 @@ class Application:
             return ["; ".join(statements)]
         control = ["SAVEPOINT s", "ROLLBACK TO s", "SET CONSTRAINTS ALL DEFERRED", "SET CONSTRAINTS ALL IMMEDIATE"]
         statements += self.rng.choices(control, k=self.rng.randrange(3))
+        names = ["after_a", "after_b", "b_parent_fkey", "c_rank_key"]
+        named = f"SET CONSTRAINTS {self.naming.choice(names)} {self.naming.choice(['DEFERRED', 'IMMEDIATE'])}"
         self.rng.shuffle(statements)
+        if self.naming.random() < 0.3:
+            statements.insert(0, f"DO 'BEGIN {named}; EXCEPTION WHEN wrong_object_type THEN END'")
         return ["BEGIN; SAVEPOINT s", *statements, "COMMIT" if self.rng.random() < 0.9 else "ROLLBACK"]
 
     def compare(self, plain_url, gateway_url):

@@ -119,12 +119,8 @@ async def test_no_number_that_was_reserved_before_a_switch_is_issued_after_it(ap
         (4, "BEGIN; INSERT INTO sales VALUES (4); RESET ALL; COMMIT", 65),
         (5, 'SET /* late */ CONSTRAINTS bill, public."soon" DEFERRED; INSERT INTO sales VALUES (5)', 70),
         (6, "SET CONSTRAINTS ALL DEFERRED; SET CONSTRAINTS Soon IMMEDIATE; INSERT INTO sales VALUES (6)", 65),
-        pytest.param(
-            7,
-            "DO 'BEGIN SET CONSTRAINTS soon DEFERRED; INSERT INTO sales VALUES (7); END'",
-            70,
-            marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="Nobody sees it inside a function."),
-        ),
+        (7, "DO 'BEGIN SET CONSTRAINTS soon DEFERRED; INSERT INTO sales VALUES (7); END'", 70),
+        (10, "DO 'BEGIN EXECUTE ''SET CONSTRAINTS la'' || ''te, soon DEFERRED''; END'; INSERT INTO sales VALUES (10)", 70),
     ],
 )
 def test_deferred_triggers_run_as_at_a_plain_commit(connect, sale, sql, seen):
@@ -140,6 +136,25 @@ def test_a_prepared_set_constraints_holds_until_it_is_rolled_back(connect, sale,
         client.execute("SET CONSTRAINTS soon DEFERRED", prepare=True)
         client.execute(f"{then} s; INSERT INTO sales VALUES ({sale}); COMMIT")
         assert value(client, f"SELECT seen FROM invoices WHERE id = {sale}") == seen
+
+
+async def test_a_named_set_constraints_holds_on_a_program_s_own_connection(app, connect):
+    await app.write("SET CONSTRAINTS soon DEFERRED; INSERT INTO sales VALUES (11)")
+    assert await app.rows(app.writer, "SELECT total, seen FROM invoices WHERE id = 11") == [(70, 70)]
+
+
+async def test_the_twins_of_constraints_come_and_go_with_them(app, connect):
+    twins = """SELECT ARRAY(SELECT conname::text FROM pg_constraint WHERE conrelid = to_regclass('side.siteswitch_twins')),
+                      to_regclass('side.siteswitch_twins') IS NOT NULL"""
+
+    async def become(*expected):
+        return await app.rows(app.writer, twins) == [expected]
+
+    side = 'CREATE SCHEMA side AUTHORIZATION shop; CREATE TABLE side.t (n int CONSTRAINT "a, b" UNIQUE DEFERRABLE)'
+    await app.sql(app.writer, side)
+    await app.until(lambda: become(["a, b"], True))
+    await app.sql(app.writer, "DROP TABLE side.t")
+    await app.until(lambda: become([], False))
 
 
 async def test_checking_constraints_twice_in_a_statement_is_no_commit(app, connect):

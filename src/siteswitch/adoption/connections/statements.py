@@ -23,7 +23,6 @@ class Verb(Enum):
     """Outside a block it may commit by itself. It may drop prepared statements too."""
     SIMPLE = auto()
     """It acts otherwise in the extended protocol, as several statements do, or a FETCH from a binary cursor."""
-    SET_CONSTRAINTS = auto()
     BEGIN = auto()
     SAVEPOINT = auto()
     """Or RELEASE, or ROLLBACK TO."""
@@ -59,7 +58,6 @@ _FIRST_WORDS = {
         Verb.DEALLOCATE: b"deallocate discard",
         Verb.ROUTINE: b"do call",
         Verb.SIMPLE: b"fetch explain",
-        Verb.SET_CONSTRAINTS: b"set",
         Verb.BEGIN: b"begin start",
         Verb.SAVEPOINT: b"savepoint release",
         Verb.COMMIT: b"commit end",
@@ -97,8 +95,6 @@ def verb_of(statement: bytes) -> Verb:
         return Verb.OTHER
     words = _words(statement)
     verb = _FIRST_WORDS.get(next(words, b""), Verb.OTHER)
-    if verb is Verb.SET_CONSTRAINTS and next(words, b"") != b"constraints":
-        return Verb.OTHER
     if verb not in ENDINGS:
         return verb
     rest = list(islice(words, 5))

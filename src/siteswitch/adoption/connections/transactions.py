@@ -38,10 +38,6 @@ _AWAIT_REPLICA = """SELECT set_config('synchronous_commit', 'on', true) AS a,
 """Has the commit wait until the replica holds all that the transaction saw, as `make_durable` in sql/locks.sql does."""
 RAISED = "exec_stmt_raise"
 """The server's routine behind an error that a function has raised. Whatever its code, it may tell of rows."""
-NOTE_CONSTRAINTS = """SELECT FROM pg_catalog.set_config('siteswitch.constraints', pg_catalog.concat(
-    pg_catalog.current_setting('siteswitch.constraints', true), ',',
-    pg_catalog.json_build_object('sql', {}::pg_catalog.text, 'path', pg_catalog.current_schemas(true))), true)"""
-"""Follows a SET CONSTRAINTS, whose effect the server shows to nobody. See adoption/tables/sql/deferred.sql."""
 
 
 @dataclass

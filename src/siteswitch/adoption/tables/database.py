@@ -227,6 +227,9 @@ class Tables:
         await self.database.fetch(
             f"""DO $$ BEGIN
                     SET LOCAL lock_timeout = '200ms';
+                    IF to_regproc('{_SCHEMA}.keep_twins') IS NOT NULL THEN
+                        PERFORM {_SCHEMA}.keep_twins(wanted => false);
+                    END IF;
                     DROP SCHEMA IF EXISTS {_SCHEMA} CASCADE;
                     INSERT INTO bookmarks VALUES ('uninstalled', pg_current_xact_id()::text)
                     ON CONFLICT (name) DO UPDATE SET value = excluded.value;

@@ -157,6 +157,7 @@ END $$;
 CREATE FUNCTION hand_over() RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
     WHILE siteswitch_tables.prepare_round() LOOP
+        PERFORM siteswitch_tables.probe_twins();
         SET CONSTRAINTS ALL IMMEDIATE;
     END LOOP;
     SET CONSTRAINTS ALL IMMEDIATE;

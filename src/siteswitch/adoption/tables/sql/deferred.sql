@@ -28,34 +28,91 @@ BEGIN
     RETURN true;
 END $$;
 
--- SET CONSTRAINTS ALL forgets what the application has set by name. The gateway and Django note those statements, and this
--- repeats them. Anyone can write the note, so it only picks names from the catalog.
-CREATE FUNCTION repeat_named_constraints() RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-    said record;
-    again text := '';
+-- SET CONSTRAINTS ALL forgets what the application has set by name, and the server shows those modes to nobody. But a name
+-- stands for every constraint of that name in its schema. So each has a twin there, a trigger on a table of ours, and an
+-- insert into that table fires just the twins that are immediate.
+CREATE VIEW twin_tables AS
+SELECT c.oid::regclass AS relation, relnamespace AS home FROM pg_class c
+WHERE relname = 'siteswitch_twins' AND relowner = (SELECT nspowner FROM pg_namespace WHERE nspname = 'siteswitch_tables');
+
+CREATE FUNCTION note_twin() RETURNS trigger LANGUAGE plpgsql WITH SETTINGS AS $$
 BEGIN
-    FOR said IN
-        SELECT path, words[1] AS names, upper(words[2]) AS mode
-        FROM json_to_recordset(format('[{}%s]', current_setting('siteswitch.constraints', true))::json) n (sql text, path text[]),
-             regexp_matches(regexp_replace(sql, '("[^"]*")|--[^\n]*|/\*(?:[^*]|\*(?!/))*\*/', '\1 ', 'g'),
-                            '(?:^|;)\s*SET\s+CONSTRAINTS([^;]+)\m(DEFERRED|IMMEDIATE)\M', 'gi') words
+    PERFORM set_config('siteswitch.immediate', concat(current_setting('siteswitch.immediate'), ',', to_json(TG_NAME)), true);
+    RETURN NULL;
+END $$;
+
+-- Leaves the modes in a setting, for `begin_round`. A schema's owner could put another table in place of ours, so this has
+-- only the caller's rights, and the harness's own sessions, which set no constraint by name, do without it.
+CREATE FUNCTION probe_twins() RETURNS void LANGUAGE plpgsql WITH SETTINGS AS $$
+DECLARE
+    twins record;
+    modes jsonb := '{}';
+    fired jsonb;
+BEGIN
+    FOR twins IN
+        SELECT c.oid, nspname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+        WHERE relname = 'siteswitch_twins' AND relowner = (SELECT nspowner FROM pg_namespace WHERE nspname = 'siteswitch_tables')
+          AND has_schema_privilege(n.oid, 'USAGE') AND current_setting('application_name') <> 'siteswitch'
     LOOP
-        again := CASE WHEN said.names ~* '^\s*ALL\s*$' THEN '' ELSE concat(again, (
-            SELECT string_agg(format('SET CONSTRAINTS %s %s;', name, said.mode), '')
-            FROM regexp_matches(said.names, '(?:"[^"]*"|[^,"])+', 'g') given, parse_ident(given[1], false) parts, LATERAL (
-                SELECT format('%I.%I', nspname, conname) AS name FROM pg_constraint JOIN pg_namespace n ON n.oid = connamespace
-                WHERE conname = parts[cardinality(parts)]::name AND has_schema_privilege(n.oid, 'USAGE')
-                  AND nspname <> 'siteswitch_tables' AND nspname = ANY (CASE WHEN parts[2] IS NULL THEN said.path ELSE parts[:1] END)
-                ORDER BY array_position(said.path, nspname::text) LIMIT 1) c)) END;
+        BEGIN
+            PERFORM set_config('siteswitch.immediate', 'null', true);
+            EXECUTE format('INSERT INTO %I.siteswitch_twins DEFAULT VALUES', twins.nspname);
+            fired := format('[%s]', current_setting('siteswitch.immediate'));
+            SELECT modes || coalesce(jsonb_object_agg(format('%I.%I', twins.nspname, conname), fired ? conname), '{}')
+            INTO modes FROM pg_constraint WHERE conrelid = twins.oid;
+            RAISE SQLSTATE 'SW003';  -- The rollback takes the row and the deferred twins away, and leaves the variables.
+        EXCEPTION WHEN SQLSTATE 'SW003' OR undefined_table THEN
+        END;
     END LOOP;
-    EXECUTE again;
+    PERFORM set_config('siteswitch.modes', modes::text, true);
+END $$;
+
+-- Only deferrable triggers can queue work for a later round, so a database that has none gets no twins.
+CREATE FUNCTION keep_twins(wanted boolean) RETURNS void LANGUAGE plpgsql WITH SETTINGS SET lock_timeout = '200ms' AS $$
+DECLARE
+    step text;
+BEGIN
+    FOR step IN
+        WITH own AS MATERIALIZED (
+            SELECT connamespace AS home, conname, contype, condeferred FROM pg_constraint JOIN pg_namespace n ON n.oid = connamespace
+            WHERE wanted AND condeferrable AND nspname !~ '^(pg_|siteswitch($|_))' AND conrelid NOT IN (SELECT relation FROM twin_tables)
+        ), due AS MATERIALIZED (
+            SELECT home, conname, bool_or(condeferred) AS condeferred FROM own
+            WHERE EXISTS (SELECT FROM own WHERE contype = 't')
+              AND has_schema_privilege(home, 'USAGE') AND has_schema_privilege(home, 'CREATE')
+              AND NOT EXISTS (SELECT FROM pg_class WHERE (relname, relnamespace) = ('siteswitch_twins', home)
+                              AND oid NOT IN (SELECT relation FROM twin_tables))
+            GROUP BY home, conname
+        ), made AS MATERIALIZED (
+            SELECT home, conname, condeferred FROM twin_tables JOIN pg_constraint ON conrelid = relation
+        )
+        SELECT sql FROM (
+            SELECT 1, format('DROP TRIGGER %I ON %s.siteswitch_twins', conname, home::regnamespace)
+            FROM (TABLE made EXCEPT TABLE due) stale
+            UNION ALL
+            SELECT 2, format('DROP TABLE %s.siteswitch_twins', home::regnamespace)
+            FROM (SELECT home FROM twin_tables EXCEPT SELECT home FROM due) stale
+            UNION ALL
+            SELECT 3, format('CREATE UNLOGGED TABLE %1$s.siteswitch_twins (); GRANT SELECT, INSERT ON %1$s.siteswitch_twins TO PUBLIC;
+                              ALTER TABLE %1$s.siteswitch_twins OWNER TO %2$s', home::regnamespace, nspowner::regrole)
+            FROM (SELECT home FROM due EXCEPT SELECT home FROM twin_tables) lacking, pg_namespace WHERE nspname = 'siteswitch_tables'
+            UNION ALL
+            SELECT 4, format('CREATE CONSTRAINT TRIGGER %I AFTER INSERT ON %s.siteswitch_twins DEFERRABLE INITIALLY %s
+                              FOR EACH ROW EXECUTE FUNCTION siteswitch_tables.note_twin()',
+                             conname, home::regnamespace, CASE WHEN condeferred THEN 'DEFERRED' ELSE 'IMMEDIATE' END)
+            FROM (TABLE due EXCEPT TABLE made) lacking) steps (turn, sql)
+        ORDER BY turn
+    LOOP
+        EXIT WHEN wanted AND is_half_restored();  -- The dump may have the twins.
+        EXECUTE step;
+    END LOOP;
 END $$;
 
 CREATE FUNCTION begin_round() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
 DECLARE
     deferring text;
     prompt text;
+    modes jsonb := nullif(current_setting('siteswitch.modes', true), '');
 BEGIN
     IF is_read_only() THEN
         RETURN NULL;
@@ -68,13 +125,13 @@ BEGIN
     SET CONSTRAINTS ALL DEFERRED;
     INSERT INTO pending VALUES ('early');
     SELECT string_agg(name, ', ') INTO prompt FROM (
-        SELECT format('%s.%I', connamespace::regnamespace, conname) AS name FROM pg_constraint
-        WHERE condeferrable AND has_schema_privilege(connamespace, 'USAGE') AND NOT pg_is_other_temp_schema(connamespace)
-        GROUP BY connamespace, conname HAVING NOT bool_or(condeferred)) c;
-    IF deferring = 'as declared' THEN
+        SELECT format('%s.%I', connamespace::regnamespace, conname) AS name, bool_or(condeferred) AS is_late
+        FROM pg_constraint WHERE condeferrable AND has_schema_privilege(connamespace, 'USAGE') AND NOT pg_is_other_temp_schema(connamespace)
+        GROUP BY connamespace, conname) c
+    WHERE coalesce((modes->>name)::boolean, deferring = 'as declared' AND NOT is_late);
+    IF prompt IS NOT NULL THEN
         EXECUTE format('SET CONSTRAINTS %s IMMEDIATE', prompt);
     END IF;
-    PERFORM repeat_named_constraints();
     RETURN NULL;
 END $$;
 
@@ -100,10 +157,11 @@ DECLARE
     of regclass;
 BEGIN
     DELETE FROM pending WHERE what IN ('watch', 'round');
+    PERFORM keep_twins(wanted => true);
     FOR of IN
         SELECT DISTINCT c.oid FROM pg_constraint JOIN pg_class c ON c.oid = conrelid
         WHERE contype = 't' AND condeferrable AND relpersistence <> 't' AND pg_has_role(relowner, 'USAGE')
-          AND relnamespace::regnamespace::text !~ '^siteswitch($|_)'
+          AND relnamespace::regnamespace::text !~ '^siteswitch($|_)' AND relname <> 'siteswitch_twins'
           AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = 'siteswitch_deferred')
     LOOP
         EXIT WHEN is_half_restored();  -- The dump may have the trigger.

@@ -184,10 +184,8 @@ class Requests:
         if verb is Verb.OTHER:
             return
         backend.in_block |= verb is Verb.BEGIN
-        if verb in (Verb.COPY, Verb.COMMIT, Verb.ROLLBACK, Verb.SET_CONSTRAINTS):
+        if verb in (Verb.COPY, Verb.COMMIT, Verb.ROLLBACK):
             await self._channel.replies()
-            if not backend.skipping and backend.tag == b"SET CONSTRAINTS":
-                await self._transaction.note_constraints_in(portal[:NAME_BYTES])
             if not backend.skipping and backend.tag in (b"COMMIT", b"ROLLBACK"):
                 backend.in_block = self._executed = False
 
@@ -226,7 +224,7 @@ class Requests:
         verb = parts[0].verb
         self._statements.pop(b"", None)
         self._portals.pop(b"", None)
-        if len(parts) > 1 or verb in COMMITS or verb is (Verb.SET_CONSTRAINTS if backend.in_block else Verb.SIMPLE):
+        if len(parts) > 1 or verb in COMMITS or (verb is Verb.SIMPLE and not backend.in_block):
             await self._run_parts(sql, parts)
             return await self._answer()
         await self._check(verb)
@@ -258,7 +256,7 @@ class Requests:
             backend.complete()
             backend.offset += len(sql[counted:start].decode(errors="replace"))
             request, counted = wire.query(text), start
-            if verb in (*ORDINARY, Verb.SET_CONSTRAINTS) and not backend.in_block:
+            if verb in ORDINARY and not backend.in_block:
                 await self._transaction.fetch("BEGIN")
                 hidden = True
             if hidden and verb in NEED_A_BLOCK:  # The server refuses it, in its own words, once there is none.
@@ -290,8 +288,6 @@ class Requests:
         else:
             self._send(verb, Client.AS_SIMPLE, request)
             await self._channel.replies()
-            if verb is Verb.SET_CONSTRAINTS and not backend.aborted:
-                await self._transaction.note_constraints(request[5:-1])
 
     async def _end_unguarded(self, requests: Sequence[bytes]) -> None:
         try:

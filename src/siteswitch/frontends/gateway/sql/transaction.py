@@ -8,7 +8,7 @@ from typing import Any
 
 from siteswitch.adoption.connections.locks import NO_ADVISORY_LOCKS, must_end
 from siteswitch.adoption.connections.statements import Verb, verb_of
-from siteswitch.adoption.connections.transactions import NOTE_CONSTRAINTS, Driver
+from siteswitch.adoption.connections.transactions import Driver
 from siteswitch.frontends.gateway.sql import wire
 from siteswitch.frontends.gateway.sql.channel import Channel
 from siteswitch.frontends.gateway.sql.wire import Fatal, ServerError
@@ -76,13 +76,6 @@ class Transaction(Driver):
                   WHERE name OPERATOR(pg_catalog.=) $1"""
         rows = _rows(await self.run(own(sql, portal)[:-1]))
         return verb_of(rows[0][0]) if rows else Verb.OTHER
-
-    async def note_constraints(self, statement: bytes) -> None:
-        await self.run(own(NOTE_CONSTRAINTS.format("$1").encode(), statement))
-
-    async def note_constraints_in(self, portal: bytes) -> None:
-        statement = "(SELECT statement FROM pg_catalog.pg_cursors WHERE name OPERATOR(pg_catalog.=) $1)"
-        await self.run(own(NOTE_CONSTRAINTS.format(statement).encode(), portal)[:-1])
 
     async def hand_over(self) -> None:
         """Ready it for the guard's statements."""
