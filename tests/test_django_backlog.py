@@ -35,18 +35,30 @@ def test_a_wait_counts_from_the_request_and_not_from_the_hang_up(queued):
     assert 0.25 < clients.waited_s(ours) < 250
 
 
-@pytest.mark.parametrize(("given_up_s", "waited_s", "refused"), [(600, 400, True), (600, 200, False), (1, 400, False)])
-def test_only_a_long_wait_that_was_given_up_shortens_the_queue(queued, monkeypatch, given_up_s, waited_s, refused):
-    backlog, gone, waiting = clients.Backlog(), queued(given_up=True)[0], queued()[0]
-    monkeypatch.setattr(clients, "waited_s", {gone: given_up_s, waiting: waited_s}.get)
-    backlog.admit(waiting)
+@pytest.mark.parametrize(
+    ("given_up_s", "between_s", "waited_s", "sheds", "refused"),
+    [
+        (600, 400, 400, True, True),
+        (600, 400, 200, True, False),
+        (1, 400, 400, True, False),
+        pytest.param(600, 0, 400, True, False, id="it drained in between"),
+        pytest.param(600, 400, 400, False, False, id="it is turned off"),
+    ],
+)
+def test_only_a_standing_queue_is_shortened(queued, monkeypatch, given_up_s, between_s, waited_s, sheds, refused):
+    backlog, gone = clients.Backlog(sheds=sheds), queued(given_up=True)[0]
+    between, waiting = queued()[0], queued()[0]
+    monkeypatch.setattr(clients, "waited_s", {gone: given_up_s, between: between_s, waiting: waited_s}.get)
+    monkeypatch.setattr(clients, "time", Mock(monotonic=iter([0, 3, 6, 7]).__next__))
+    with pytest.raises(Unavailable, match="hung up"):
+        backlog.admit(gone)
+    backlog.admit(between)
     with pytest.raises(Unavailable, match="hung up"):
         backlog.admit(gone)
     with pytest.raises(Unavailable, match="more requests") if refused else contextlib.nullcontext():
         backlog.admit(waiting)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/django-ran-abandoned-requests.md")
 def test_one_client_that_gives_up_in_a_stall_gets_no_patient_one_refused(queued, monkeypatch):
     backlog, gone = clients.Backlog(), queued(given_up=True)[0]
     patient = {queued()[0]: 7.5 - n / 2 for n in range(10)}
@@ -55,9 +67,4 @@ def test_one_client_that_gives_up_in_a_stall_gets_no_patient_one_refused(queued,
     with pytest.raises(Unavailable, match="hung up"):
         backlog.admit(gone)
     for client in patient:
-        try:
-            backlog.admit(client)
-        except Unavailable as error:
-            if "more requests" not in str(error):
-                raise
-            pytest.fail(f"A client that was still there after {patient[client]} s got 503.")
+        backlog.admit(client)

@@ -3,6 +3,7 @@
 gunicorn runs every request in its queue, even minutes after the client has given up on it.
 """
 
+import math
 import select
 import socket
 import struct
@@ -11,7 +12,7 @@ from collections.abc import Mapping
 
 from siteswitch.guard import Unavailable
 
-_LONG_WAIT_S = 5.0
+_LONG_WAIT_S, _DRAINED_S = 5.0, 1.0
 _ONE_WINDOW_BYTES = 16 << 10
 """A body of this size arrives whole in a socket that nobody reads."""
 _LAST_DATA_MS = struct.Struct("52xI")
@@ -41,19 +42,27 @@ def hides_its_wait(environ: Mapping[str, str]) -> bool:
 class Backlog:
     """Once a queue is as long as its clients' patience, every request begins too late to be answered.
 
-    So when a client has given up on a long wait, the older half of the queue is refused, for as long as that wait.
+    So if it `sheds`, it refuses the older half of such a queue, for as long as the wait that was given up. A stall that
+    has ended looks the same at first, so it waits until clients are still giving up some seconds later.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, *, sheds: bool = True) -> None:
+        self._sheds = sheds
         self._longest_s = self._until = 0.0
+        self._long_since = math.inf
+        """When a client was first found to have given up, since the queue last drained."""
 
     def admit(self, client: socket.socket) -> None:
         wait_s, now = waited_s(client), time.monotonic()
+        if wait_s < _DRAINED_S:
+            self._long_since = math.inf
         try:
             expect_client(client)
         except Unavailable:
-            if wait_s > _LONG_WAIT_S:
-                self._longest_s, self._until = wait_s / 2, now + wait_s
+            if self._sheds and wait_s > _LONG_WAIT_S:
+                self._long_since = min(self._long_since, now)
+                if now - self._long_since >= _LONG_WAIT_S:
+                    self._longest_s, self._until = wait_s / 2, now + wait_s
             raise
         if now < self._until and wait_s > self._longest_s:
             raise Unavailable("This site has more requests than it can answer in time. Try again.")

@@ -7,6 +7,7 @@ import time
 from collections.abc import AsyncIterator, Callable, Iterator
 from typing import Any
 
+from django.conf import settings
 from django.core.handlers import exception
 from django.db import transaction
 from django.http import HttpRequest, HttpResponse, HttpResponseBase, StreamingHttpResponse
@@ -43,7 +44,8 @@ _STATUSES = {WrongSite: 307, InvalidRequest: 400, NotFound: 404, Overtaken: 409,
 class GuardMiddleware:
     def __init__(self, get_response: Callable[[HttpRequest], HttpResponseBase]) -> None:
         hooks.install()
-        self._get_response, self._backlog = get_response, Backlog()
+        self._get_response = get_response
+        self._backlog = Backlog(sheds=getattr(settings, "SITESWITCH_SHED_BACKLOG", True))
 
     def __call__(self, request: HttpRequest) -> HttpResponseBase:
         if request.path_info == "/metrics" and not is_valid_path("/metrics"):
