@@ -1,7 +1,11 @@
 """Through the gateway, an adopted database answers as a plain one does."""
 
 import asyncio
+import re
+import subprocess
+import sys
 import threading
+from pathlib import Path
 
 import asyncpg
 import psycopg
@@ -16,6 +20,7 @@ from siteswitch_lab.waiting import wait_for
 
 pytestmark = pytest.mark.bare
 
+DOCS = Path(__file__).parents[2] / "docs"
 TABLES = """
 CREATE EXTENSION citext; CREATE EXTENSION ltree;
 CREATE USER shop PASSWORD 'secret'; GRANT CREATE ON SCHEMA public TO shop; SET ROLE shop;
@@ -234,6 +239,32 @@ async def test_a_switch_ends_the_holders_of_advisory_locks_and_no_other_session(
             holder.execute("SELECT")
         assert value(reader, "SELECT 1") == 1
     await asyncio.to_thread(app.switch)
+
+
+REMEMBERING = """if True:
+    import pathlib, signal, sys, psycopg
+    with psycopg.connect(sys.argv[1]) as connection:
+        pathlib.Path(sys.argv[2]).write_text(str(connection.execute("SELECT id FROM jobs WHERE id = 9").fetchall()))
+    signal.pause()"""
+
+
+def test_by_the_manual_s_steps_an_application_remembers_no_row_that_the_other_site_deleted(app, connect, tmp_path):
+    [words] = re.findall(r"siteswitch (run --site east --) shop", (DOCS / "gateway.md").read_text())
+    (memory := tmp_path / "memory").touch()
+    shop = [sys.executable, "-c", REMEMBERING, Gateways(app).url("east"), memory]
+    with connect() as client:
+        client.execute("INSERT INTO jobs VALUES (9)")
+    command = [sys.executable, "-m", "siteswitch", "-c", app.path_of("east"), *words.split(), *shop]
+    with subprocess.Popen(command) as runner:
+        try:
+            wait_for(app.lab.folder, "the row", lambda: memory.read_text() == "[(9,)]")
+            app.switch()
+            with connect() as client:
+                client.execute("DELETE FROM jobs WHERE id = 9")
+            app.switch()
+            wait_for(app.lab.folder, "a fresh start", lambda: memory.read_text() == "[]")
+        finally:
+            runner.terminate()
 
 
 def test_a_temporary_table_like_an_adopted_one_draws_no_id_at_the_standby(app, connect):
