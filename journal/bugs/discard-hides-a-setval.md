@@ -8,7 +8,7 @@
 
 **Fix.** At the writer, a commit tells the journal of every adopted sequence that it has locked. The harness took that lock too as it read the numbers for a commit's rows, which would have cost each delete a round trip. It now reads them under a weaker one.
 
-**Still open.** A site that does not write accepts such a transaction, and the number stays there. Going by the lock [refused readers of `pg_sequences`](switch-loses-a-setval.md). We also thought of the sequence's `log_cnt`, which `setval` sets to 0, but an earlier `setval` that was refused leaves it so too.
+**Later.** A site that does not write still accepted such a transaction, and the number stayed there. Going by the lock [refused readers of `pg_sequences`](switch-loses-a-setval.md). We also thought of the sequence's `log_cnt`, which `setval` sets to 0, but an earlier `setval` that was refused leaves it so too. It now [goes by the lock](../what-writes.md#the-standby) after all, but only in a transaction that has written.
 
 **Cost.** One more round trip for a transaction that writes and also reads `pg_sequences`.
 

@@ -28,7 +28,8 @@ An independent check then showed that a body of 150 KB hides the hang-up until i
 
 **Test.** The drills, with their load, timing and judge unchanged. `tests/test_django_backlog.py`, `test_a_delete_that_was_given_up_in_gunicorn_s_queue_is_not_run` in `tests/adoption/test_django.py`, and the two cases on hang-ups under gunicorn in `tests/adoption/answering.py`.
 
-**Still open.** Each has an expected failure. The ways below were reasoned about, and none was built.
+**Still open.** The way below was reasoned about, and not built.
 
 - Under another server, a delete that was given up removes a later save: `test_a_delete_that_was_given_up_in_another_server_s_queue_spares_a_later_write`, on `wsgiref`. WSGI has no word for a hang-up or for a request's age, so each server would need code of its own, and a way to test it.
-- One client's giving up gets patient ones refused: `test_one_client_that_gives_up_in_a_stall_gets_no_patient_one_refused`. Nothing is lost. At its first hang-up, a stall that has ended looks like a queue that will never drain. Waiting for the queue to show that it stays long would tell them apart, but would delay the refusals on which `test_emergency` depends.
+
+**Patient clients.** One client's giving up in a stall got patient ones refused, since a stall that has ended looks at first like a queue that will never drain. The refusals now begin only if clients are still giving up 5 s later, and the queue has not drained in between. `SITESWITCH_SHED_BACKLOG = False` turns them off. They stay on by default, since without them an overloaded site answers nobody. The test is `test_one_client_that_gives_up_in_a_stall_gets_no_patient_one_refused`.

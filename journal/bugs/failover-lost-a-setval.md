@@ -8,7 +8,7 @@
 
 **Fix.** A commit tells the journal of each sequence that it has moved, unless its rows carry the number. The journal keeps that until the standby has taken it, and a failover takes what is left. An independent check then lost one that followed `SET ROLE`, so every role that the user may take now counts.
 
-**Still open.** A `setval` in a procedure or a `DO` block that commits by itself passes no guard, and no trigger can refuse it. One in a `SECURITY DEFINER` function is left out if its caller has no right on the sequence, since the guard learns the number in that caller's session, and must show it nothing new. Asking for the guard's proof there should mend that, and is untried. Either is lost only within the standby's 2 s.
+**Later.** A `setval` was still lost if a routine committed it by itself, or if a `SECURITY DEFINER` function made it for a caller with no right on the sequence. The guard now [reads the numbers on its own connection](../what-writes.md#commits-that-the-guard-cannot-make).
 
 **Cost.** One more round trip for such a commit. That includes a bare `nextval`, and an insert that drew an id and then did nothing.
 
