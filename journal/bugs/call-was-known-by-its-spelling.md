@@ -14,4 +14,6 @@ Two other rules were considered and not tried. To wrap every query that is not `
 
 **Still open.** A `DELETE` that matches nothing passes no guard between a raw `BEGIN` and `COMMIT`, or in `cursor.stream`. By reading, the same holds for a `setval` there, for `cursor.copy`, and for a function that the query does not name, as behind a view. A transaction around `stream` or `copy` would also take in the caller's own work on files, which needs the connection that the stream is holding.
 
-**Test.** `a_call_passes_the_guard_however_it_is_spelled` and `only_a_query_with_an_unknown_function_gets_a_transaction` in tests/adoption/answering.py, and tests/test_django_calls.py. `test_a_delete_that_finds_nothing_waits_whoever_commits` in tests/adoption/test_django_answers.py is the expected failure.
+**Later.** The patterns [went altogether](django-guessed-what-writes.md).
+
+**Test.** `a_call_passes_the_guard_however_it_is_spelled` in tests/adoption/answering.py.

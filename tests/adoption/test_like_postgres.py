@@ -125,7 +125,11 @@ async def test_no_number_that_was_reserved_before_a_switch_is_issued_after_it(ap
         (5, 'SET /* late */ CONSTRAINTS bill, public."soon" DEFERRED; INSERT INTO sales VALUES (5)', 70),
         (6, "SET CONSTRAINTS ALL DEFERRED; SET CONSTRAINTS Soon IMMEDIATE; INSERT INTO sales VALUES (6)", 65),
         (7, "DO 'BEGIN SET CONSTRAINTS soon DEFERRED; INSERT INTO sales VALUES (7); END'", 70),
-        (10, "DO 'BEGIN EXECUTE ''SET CONSTRAINTS la'' || ''te, soon DEFERRED''; END'; INSERT INTO sales VALUES (10)", 70),
+        (
+            10,
+            "DO 'BEGIN EXECUTE ''SET CONSTRAINTS la'' || ''te, soon DEFERRED''; END'; INSERT INTO sales VALUES (10)",
+            70,
+        ),
     ],
 )
 def test_deferred_triggers_run_as_at_a_plain_commit(connect, sale, sql, seen):
