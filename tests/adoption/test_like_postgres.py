@@ -153,8 +153,8 @@ async def test_a_named_set_constraints_holds_on_a_program_s_own_connection(app, 
 
 
 async def test_the_twins_of_constraints_come_and_go_with_them(app, connect):
-    twins = """SELECT ARRAY(SELECT conname::text FROM pg_constraint WHERE conrelid = to_regclass('side.siteswitch_twins')),
-                      to_regclass('side.siteswitch_twins') IS NOT NULL"""
+    twins = """SELECT ARRAY(SELECT conname::text FROM pg_constraint WHERE conrelid = twins), twins IS NOT NULL
+               FROM to_regclass('side.siteswitch_twins') twins"""
 
     async def become(*expected):
         return await app.rows(app.writer, twins) == [expected]
@@ -255,10 +255,11 @@ REMEMBERING = """if True:
 def test_by_the_manual_s_steps_an_application_remembers_no_row_that_the_other_site_deleted(app, connect, tmp_path):
     [words] = re.findall(r"siteswitch (run --site east --) shop", (DOCS / "gateway.md").read_text())
     (memory := tmp_path / "memory").touch()
-    shop = [sys.executable, "-c", REMEMBERING, Gateways(app).url("east"), memory]
+    shop = [sys.executable, "-c", REMEMBERING, Gateways(app).url(app.writer), memory]
     with connect() as client:
         client.execute("INSERT INTO jobs VALUES (9)")
-    command = [sys.executable, "-m", "siteswitch", "-c", app.path_of("east"), *words.split(), *shop]
+    words = words.replace("east", app.writer).split()
+    command = [sys.executable, "-m", "siteswitch", "-c", app.path_of(app.writer), *words, *shop]
     with subprocess.Popen(command) as runner:
         try:
             wait_for(app.lab.folder, "the row", lambda: memory.read_text() == "[(9,)]")
