@@ -26,9 +26,9 @@ def secret_key(lab: Lab) -> str:
     return lab.folder.secret("blobs-secret")
 
 
-def cache_url(lab: Lab, site: str) -> str:
-    """The application's."""
-    return f"redis://:{quote(lab.folder.secret('cache'), safe='')}@{lab.nodes(site, 'cache')[0].address}/1"
+def cache_url(lab: Lab, site: str, user: str = "") -> str:
+    """Of the application's cache. The gateway logs in as the default user."""
+    return f"redis://{user}:{quote(lab.folder.secret('cache'), safe='')}@{lab.nodes(site, 'cache')[0].address}/1"
 
 
 def settings(lab: Lab, caches: dict[str, str] | None = None) -> str:

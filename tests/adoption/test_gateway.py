@@ -6,7 +6,6 @@ import json
 import os
 import subprocess
 import sys
-import time
 import urllib.error
 import urllib.request
 
@@ -14,7 +13,7 @@ import psycopg
 import pytest
 import redis
 
-from siteswitch.frontends.gateway.cache import MARKER
+from siteswitch.frontends.gateway.fenced_cache import MARKER
 from siteswitch_lab import configs
 from siteswitch_lab.binaries import program
 from siteswitch_lab.gateways import HTTP_PORT, MIGRATIONS_PORT, SQL_PORT, cache_url, host_of, serving, settings
@@ -289,17 +288,16 @@ def test_a_cache_url_with_a_namespace_is_refused(app, gateways, command):
     assert "only the database's number" in " ".join(done.stderr.split())
 
 
-def passes_at_once(gateways, site):
-    """A probe gives the cache 0.25 s, and then takes it for one that answers nobody."""
-    began = time.monotonic()
-    return gateways.probe(site, "/readable") != 503 and time.monotonic() - began < 0.25
+def test_check_names_a_client_that_a_restarted_cache_would_not_refuse(app, gateways):
+    def named():
+        return [each for each in app.lab.run("check")[1]["problems"] if "application's cache" in each["where"]]
 
-
-def test_no_probe_passes_over_a_cache_from_an_old_snapshot(app, gateways):
-    with redis.Redis.from_url(cache_url(app.lab, app.writer)) as cache:
-        for _ in range(5):
-            cache.mset({"page": "old", MARKER: "an earlier era"})
-            assert not (passes_at_once(gateways, app.writer) and cache.exists("page"))
+    with redis.Redis.from_url(cache_url(app.lab, app.writer, "siteswitch-db1")) as fenced:
+        fenced.set("page", "new")
+        assert named() == []
+        with redis.Redis.from_url(cache_url(app.lab, app.writer)) as unfenced:
+            unfenced.get("page")
+            assert ["siteswitch-db1" in each["fix"] for each in named()] == [True]
 
 
 def test_no_probe_passes_over_an_old_snapshot_that_cannot_be_emptied(app, gateways):
@@ -308,7 +306,6 @@ def test_no_probe_passes_over_an_old_snapshot_that_cannot_be_emptied(app, gatewa
         cache.execute_command("ACL", "SETUSER", "default", "-flushdb")
         try:
             cache.mset({"page": "old", MARKER: "an earlier era"})
-            assert not passes_at_once(gateways, app.writer)
             wait_for(app.lab.folder, "a failed probe", lambda: gateways.probe(app.writer, "/readable") == 503)
             assert [gateways.probe(app.writer, "/readable") for _ in range(20)] == [503] * 20
         finally:

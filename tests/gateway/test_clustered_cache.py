@@ -7,7 +7,7 @@ import time
 import pytest
 import redis
 
-from siteswitch.frontends.gateway import cache
+from siteswitch.frontends.gateway import fenced_cache as cache
 from siteswitch_lab.binaries import program
 
 

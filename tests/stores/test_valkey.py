@@ -132,6 +132,8 @@ async def test_a_node_that_restarts_from_its_file_serves_nothing_that_was_evicte
         (["--rename-command", "UNLINK", "FORGET"], "8.8", "denies UNLINK"),
         (["--user", "default", "on", "nopass", "~*", "+@all", "-@list"], "8.8", "denies LPUSH"),
         (["--replicaof", "127.0.0.1", "0"], "8.8", "only primaries"),
+        (["--save", "3600", "1"], "8.8", "saves its entries"),
+        (["--appendonly", "yes"], "8.8", "saves its entries"),
         ([], "6.2", "Redis 7"),
     ],
 )

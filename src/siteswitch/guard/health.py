@@ -10,7 +10,7 @@ import os
 import random
 import socket
 import zlib
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Callable, Coroutine, Sequence
 from functools import partial
 
 from msgspec.structs import replace
@@ -64,12 +64,8 @@ class Health:
             for name in self._controllers
         ]
 
-    def need(self, name: str, what: str, trial: Callable[[], Awaitable[object]]) -> None:
+    def need(self, ask: Callable[[], Coroutine[None, None, list[Problem]]]) -> None:
         """Something besides the stores, without which this process could not serve after a move."""
-
-        async def ask() -> list[Problem]:
-            return _blockers(await attempt(f"{self._site.name} {name}", what, trial()))
-
         self._needs.append(Latest(self._site.tasks, ask))
 
     def watch(self) -> None:

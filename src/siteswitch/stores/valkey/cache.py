@@ -15,6 +15,7 @@ import math
 import os
 import random
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
 from typing import Any, cast
 
 from siteswitch.config import CacheConfig
@@ -240,7 +241,18 @@ class ValkeyCache:
                 found.append((problem, "Set `cache.database` to the number of an empty one."))
             else:
                 found.append((str(error), "Let the default user run scripts, and read and write every key."))
+        if info.get("aof_enabled") == "1" or await self._saves_snapshots():
+            problem = "It saves its entries to disk, where the bytes of a deleted key would stay."
+            found.append((problem, 'Set `save ""` and `appendonly no`, and remove the files that it has written.'))
         return [Problem(self._name, problem, fix) for problem, fix in found]
+
+    async def _saves_snapshots(self) -> bool:
+        """A managed service may hide `CONFIG`. Then only a snapshot that it has made shows this."""
+        with suppress(StoreError):
+            return bool((await self._call(lambda node: node.call("CONFIG", "GET", "save")))[1])
+        with suppress(StoreError):
+            return _fields(await self._call(lambda node: node.call("INFO", "persistence"))).get("rdb_saves", "0") != "0"
+        return False
 
     async def get(self, keys: Sequence[Key]) -> tuple[Version, list[bytes | None]]:
         async def ask(node: Pipeline) -> tuple[Version, list[bytes | None]]:

@@ -1,0 +1,101 @@
+"""The application's cache, which it can enter only once a gateway has emptied it in that run of the server.
+
+The application logs in as a user that the gateway makes. A server keeps such a user in memory alone, so one that has
+restarted from a snapshot, or a replica that has taken over, refuses the application before anyone has noticed.
+"""
+
+import hashlib
+import logging
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager
+from typing import Any
+
+from redis.asyncio import Redis
+from redis.exceptions import ResponseError
+
+from siteswitch.config import ConfigError
+from siteswitch.config.cache_urls import UNCLEAR, names_one_database
+
+log = logging.getLogger(__name__)
+
+MARKER = "siteswitch:era"
+"""It names the run of the server and the era in which the cache was last emptied."""
+_KEYS = [MARKER, "siteswitch:no cluster"]
+"""They are in two slots, so a cluster refuses both scripts. `FLUSHDB` would empty only one of its nodes."""
+_EMPTY_ONCE = """
+    local marker = string.match(redis.call('INFO', 'server'), 'run_id:(%x+)') .. ' ' .. ARGV[1]
+    if redis.call('GET', KEYS[1]) == marker then return 0 end
+    redis.call('FLUSHDB', 'ASYNC')
+    redis.call('SET', KEYS[1], marker)
+    return 1"""
+_MAY_EMPTY = """
+    redis.call('INFO', 'server')
+    redis.call('GET', KEYS[1])
+    for _, command in ipairs({{'FLUSHDB', 'NO-SUCH-OPTION'}, {'SET', KEYS[1], '', 'NO-SUCH-OPTION'}}) do
+        local refusal = redis.pcall(unpack(command))
+        if refusal.err and not string.find(refusal.err, 'syntax error') then return refusal end
+    end"""
+"""A server looks at a command's options only once it has allowed the command."""
+_ANSWER_S = 2.0
+_GATEWAY = "siteswitch-gateway"
+_NO_DATA = {"NULL", "auth", "hello", "client", "ping", "info", "config", "latency", "slowlog"}
+"""A new connection is in database 0, and so is a monitor's."""
+
+
+class FencedCache:
+    def __init__(self, site: str, url: str) -> None:
+        if not names_one_database(url):
+            raise ConfigError(UNCLEAR.format(site))
+        limits: dict[str, Any] = {"socket_timeout": _ANSWER_S, "socket_connect_timeout": _ANSWER_S}
+        try:
+            self._redis: Redis = Redis.from_url(url, client_name=_GATEWAY, **limits)
+            self._redis.connection_pool.make_connection()  # type: ignore[no-untyped-call]
+        except (ValueError, TypeError):  # The error could quote the password.
+            raise ConfigError(UNCLEAR.format(site)) from None
+        given = self._redis.connection_pool.connection_kwargs
+        self.address, self.database = f"{given.get('host')}:{given.get('port', 6379)}", int(given.get("db", 0))
+        self.user = f"siteswitch-db{self.database}"
+        password = given.get("password")
+        self._login = f"#{hashlib.sha256(password.encode()).hexdigest()}" if password else "nopass"
+        self._refusal = ""
+
+    async def empty_once(self, era: str) -> None:
+        """The marker spares it from being emptied again by each of the site's gateways, and at each of their starts."""
+        async with self._one_run() as call:
+            if await call("EVAL", _EMPTY_ONCE, len(_KEYS), *_KEYS, era):
+                log.info("emptied the application's cache")
+            try:
+                await call("ACL", "SETUSER", self.user, "on", self._login, "~*", "&*", "+@all", "-@admin")
+                self._refusal = ""
+            except ResponseError as refusal:
+                self._refusal = str(refusal)
+
+    async def try_emptying(self) -> None:
+        await self._redis.register_script(_MAY_EMPTY)(_KEYS)
+
+    async def breach(self) -> str:
+        """Why a client could read what the server has loaded from an old snapshot, if one could."""
+        if self._refusal:
+            return f"the gateway may not make the user {self.user}: {self._refusal}"
+        for client in await self._redis.client_list("normal"):
+            is_using = int(client["db"]) == self.database and client["cmd"].partition("|")[0] not in _NO_DATA
+            if is_using and client["name"] != _GATEWAY and client["user"] != self.user:
+                return f"{client['addr'].rpartition(':')[0]} uses it as the user {client['user']}"
+        return ""
+
+    async def close(self) -> None:
+        await self._redis.aclose()
+
+    @asynccontextmanager
+    async def _one_run(self) -> AsyncIterator[Callable[..., Awaitable[Any]]]:
+        """Calls on one connection that is never opened again, so that no restart can come between them unseen."""
+
+        async with self._redis.client() as client:
+            connection = client.connection
+            assert connection
+
+            async def call(*words: object) -> Any:
+                await connection.send_command(*words, check_health=False)
+                return await connection.read_response()
+
+            yield call
