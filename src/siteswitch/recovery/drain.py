@@ -10,6 +10,7 @@ import logging
 import math
 from collections import Counter
 from collections.abc import Awaitable, Callable
+from dataclasses import replace
 from functools import partial
 
 from siteswitch.adoption.following.transactions import apply_transactions
@@ -173,7 +174,7 @@ class Drain:
         self._changed.notify()
         async for whole in journal.follow(self._ledger, pace_s=_POLL_S, unsafe=True):
             batch = self._own_part(whole)
-            if batch.committed or batch.losses or batch.transactions:
+            if batch.committed or batch.losses or batch.transactions or batch.upheld or batch.state:
                 self._pending[id(batch)] = batch
                 await persist(partial(undo_deletes, self._site, batch), math.inf)
                 self.tasks.spawn(self._verify(batch))
@@ -186,15 +187,10 @@ class Drain:
             await self._changed.until(lambda: self._ledger.read < self._wanted[0], _GATHER_S)
 
     def _own_part(self, batch: Batch) -> Batch:
-        has = self._share.has
-        return Batch(
-            committed=[intent for intent in batch.committed if has(intent.key)],
-            refused=[intent for intent in batch.refused if has(intent.key)],
-            losses=[loss for loss in batch.losses if has(loss.intent.key)],
-            transactions=batch.transactions if self._leads else [],
-            since=batch.since,
-            elapsed_ms=batch.elapsed_ms,
-        )
+        """No range is voided on the word of an opening that is not safe."""
+        voids = batch.state and batch.state.voids and batch.state.opened <= self._site.journal.tip.safe
+        transactions = batch.transactions if self._leads else []
+        return replace(batch.of_keys(self._share.has), transactions=transactions, state=batch.state if voids else None)
 
     @property
     def _behind(self) -> int:
@@ -234,8 +230,8 @@ class Drain:
             self._refused = True
 
     async def _rows_and_cache(self, batch: Batch) -> None:
-        stores, deletes = self._site.stores, Batch(self._above("tombstones", batch), losses=batch.losses)
-        tombstones = self._wait_for("tombstones", partial(apply_tombstones, self._site, deletes))
+        stores, deletes = self._site.stores, replace(batch, committed=self._above("tombstones", batch), refused=[])
+        tombstones = self._wait_for("tombstones", partial(apply_tombstones, self._site, deletes, [self._cell]))
         await together([tombstones, self._wait_for("rows", partial(self._ensure, "rows", batch))])
         stale = objects_of(self._above("cache", batch)) + evictions_of(batch)
         await self._wait_for("cache", partial(stores.evict, stale, self._failed_caches))
