@@ -1,11 +1,22 @@
 """What `status` says that a failover would lose."""
 
 import asyncio
+from functools import partial
 
+import pytest
+from steps import FILE, write
+
+from siteswitch.operations.status import listers
 from siteswitch.protocol.operations import Failover, Rejoin
 from siteswitch_lab.simulation.application import transact
+from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
+
+
+async def at_risk(world, site="east"):
+    controller = f"{site}-controller-0"
+    return (await world.ask(controller, world.services[controller].status(), 10)).at_risk_keys
 
 
 async def commit_alone(world, clients, faults, operator):
@@ -14,11 +25,10 @@ async def commit_alone(world, clients, faults, operator):
         await operator.order(Failover("east", confirm_down=("west", "witness"), accept_missed_deletes=True))
         assert (await transact(world, "east-web-0", ["row-0", "row-1"])).outcome == "acknowledged"
         await asyncio.sleep(3)
-        status = await world.ask("east-controller-0", world.services["east-controller-0"].status(), 10)
-        assert status.at_risk_keys == 2
+        assert await at_risk(world) is None
 
 
-def test_a_transaction_is_at_risk_while_the_writer_is_alone():
+def test_no_figure_hides_what_a_writer_commits_alone():
     assert run_script(commit_alone, Layout()).offences == []
 
 
@@ -37,3 +47,47 @@ async def ask_before_the_rejoin(world, clients, faults, operator):
 
 def test_the_risk_of_failing_over_to_a_fenced_site_is_unknown():
     assert run_script(ask_before_the_rejoin, Layout()).offences == []
+
+
+async def lose_the_standby(store, world, clients, faults, operator):
+    await write(clients)
+    await asyncio.sleep(5)
+    assert await at_risk(world) == 0
+    with faults._down(world.storage.sites["west"].servers[store]) if store else faults.stopped("west"):
+        await asyncio.sleep(10)
+        assert await at_risk(world) is None
+    await asyncio.sleep(15)
+    assert await at_risk(world) == 0
+
+
+@pytest.mark.parametrize("store", [None, "rows", "content", "blobs"])
+def test_the_risk_is_unknown_while_the_standby_or_one_of_its_stores_is_silent(store):
+    assert run_script(partial(lose_the_standby, store), Layout()).offences == []
+
+
+async def upload_a_file_that_old_pages_list(restart, world, clients, faults, operator):
+    await write(clients)
+    await write(clients, FILES[0])
+    for page, file in zip(PAGES, [FILE] * 5 + [FILES[0]], strict=False):
+        await write(clients, page, links=(file,))
+    await asyncio.sleep(5)
+    for controller in world.named("west", "controller") if restart else ():
+        world.kill(controller)
+        world.start(controller)
+    await asyncio.sleep(5)
+    with faults.lagging("rows", 30), faults.lagging("blobs", 30):
+        await write(clients)
+        assert await at_risk(world, "west") == 6
+        with faults.stopped("east"):
+            assert sum((await operator.order(Failover("west", dry_run=True))).counts.values()) == 6
+            await operator.order(Failover("west"))
+            reads = [await clients.read(key, "west") for key in (FILE, *PAGES[:6])]
+            assert [read.outcome for read in reads] == ["unavailable"] * 6 + ["found"]
+
+
+@pytest.mark.parametrize("restart", [False, True])
+@pytest.mark.parametrize("limits", [{}, {"_RECENT": 1, "_EXACT": 1, "_PAGE": 2}], ids=["roomy", "cramped"])
+def test_the_keys_at_risk_include_pages_that_were_copied_long_ago(restart, limits, monkeypatch):
+    for name, limit in limits.items():
+        monkeypatch.setattr(listers, name, limit)
+    assert run_script(partial(upload_a_file_that_old_pages_list, restart), Layout(shards=2)).offences == []

@@ -47,6 +47,11 @@ class Cells:
             failed.update(self._cells_of(problem) if stores & {"rows", body} or not stores else ())
         return len(failed) == len(self._cells)
 
+    def has_failing_store(self, verdict: Verdict) -> bool:
+        """Of those that hold data for good."""
+        failing = (node for found in verdict.problems if found.severity == "outage" for node in self._named_by(found))
+        return any(node in self._parts and self._parts[node].store != "cache" for node in failing)
+
     def _named_by(self, problem: Problem) -> list[str]:
         where = problem.where.removeprefix(f"{self._name} ")
         if where == "stores" or (where == self._name and problem.problem.startswith(UNCHECKED)):

@@ -8,9 +8,9 @@ import asyncio
 import contextlib
 from array import array
 from collections import Counter, deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import cache, partial
-from itertools import chain, islice, takewhile
+from itertools import chain
 
 from msgspec.structs import replace
 
@@ -19,6 +19,7 @@ from siteswitch.operations.jobs import Jobs
 from siteswitch.operations.peer import why_stuck
 from siteswitch.operations.run import notable, site_running
 from siteswitch.operations.status.cells import Cells
+from siteswitch.operations.status.listers import Listers, Put
 from siteswitch.operations.status.survey import Survey
 from siteswitch.protocol import quorum
 from siteswitch.protocol.cases import SiteStatus, Status, StoreLag
@@ -36,12 +37,11 @@ from siteswitch.replication.trust import watch
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import repeat
-from siteswitch.runtime.tasks import together
+from siteswitch.runtime.tasks import first_to_end, together
 from siteswitch.site import Site
 from siteswitch.stores.sharded import Stores
 
 _WRITES_KEPT = 200_000
-_LISTERS_KEPT = 50_000
 _HALVES, _LISTED = 1 << 62, 1 << 32
 _MOST_UNREAD = 20_000
 _SILENT_S = 2.0
@@ -65,34 +65,8 @@ def _hash(stores: Stores, intent: Intent) -> int:
     return (name * cells + stores.shard_index(intent.key)) << 1 | (intent.carriage >= Carriage.CARRIED)
 
 
-class _Listers:
-    """The recent puts that list other keys. Each is unavailable if one of those is lost, wherever its own data is."""
-
-    def __init__(self, stores: Stores) -> None:
-        self._stores = stores
-        self._puts: dict[int, tuple[Version, tuple[int, ...]]] = {}
-        """By the odd hash of its key, each key's latest."""
-        self._spilled, self._spilled_through = 0, 0
-
-    def add(self, writes: list[Intent], verified: Version) -> None:
-        for put in (put for put in writes if put.lists):
-            before = self._puts.pop(key := _hash(self._stores, put) | 1, (0, ()))
-            self._puts[key] = max(before, (put.version, put.lists))
-        for key in list(takewhile(lambda key: self._puts[key][0] <= verified, self._puts)):
-            del self._puts[key]
-        self._spilled *= self._spilled_through > verified
-        for key in list(islice(self._puts, max(0, len(self._puts) - _LISTERS_KEPT))):
-            self._spilled, self._spilled_through = self._spilled + 1, max(self._spilled_through, self._puts.pop(key)[0])
-
-    def count(self, at_risk: set[int], latest: list[Intent], *, or_others: bool) -> int:
-        """Those that are not among these keys, and that list one of them. `or_others` if more may be at risk."""
-        if not (at_risk or or_others):
-            return 0
-        listed = {(key >> 1) // len(self._stores.cells) % _LISTED for key in at_risk}
-        puts = [(key, lists) for key, (_, lists) in self._puts.items()]
-        puts += ((_hash(self._stores, put) | 1, put.lists) for put in latest if put.lists)
-        keys = {key for key, lists in puts if or_others or not listed.isdisjoint(lists)}
-        return sum(key not in at_risk and key - 1 not in at_risk for key in keys) + self._spilled
+def _listing(stores: Stores, writes: list[Intent]) -> Iterator[tuple[int, Put]]:
+    return ((_hash(stores, put) >> 1, (put.version, put.lists)) for put in writes if put.lists)
 
 
 class _Backlog:
@@ -180,7 +154,7 @@ class Observer:
         self.jobs = Jobs()
         self._cells = {name: Cells(site, name) for name in site.config.sites}
         self._backlogs: dict[str, dict[Store, _Backlog]] = {}
-        self._ledger, self._listers = Ledger(0), _Listers(site.stores)
+        self._ledger, self._listers = Ledger(0), Listers(site, 0)
         self._flaws: dict[str, str] = {}
         """What each site's adopted tables and buckets were last known to lack."""
         self._troubles: dict[str, str] = {}
@@ -260,16 +234,17 @@ class Observer:
         self._backlogs = {
             site: {store: _Backlog(store, self._site.stores, self._ledger.read) for store in STORES} for site in sites
         }
-        self._listers = _Listers(self._site.stores)
+        self._listers = Listers(self._site, self._ledger.read)
+        await first_to_end([self._read(), repeat("counting the rows that list keys", self._listers.take_census, 0.2)])
+
+    async def _read(self) -> None:
         async for batch in self._journal.follow(self._ledger, pace_s=0.1):
             if not self._prune():
                 return
             if puts := [i.carriage >= Carriage.CARRIED for i in batch.committed if not (i.deleted or i.basis)]:
                 self._puts.append((batch.elapsed_ms, len(puts), sum(puts)))
             writes = _writes_of(batch, max((tip.delivered_through for tip in self._journal.tips.values()), default=0))
-            self._listers.add(
-                writes, min(of_site[store].mark for of_site in self._backlogs.values() for store in DURABLE)
-            )
+            self._listers.add(_listing(self._site.stores, writes))
             for store in STORES:
                 intents = [self._as_carried(intent) for intent in writes if _concerns(intent, store)]
                 for backlogs in self._backlogs.values():
@@ -335,14 +310,17 @@ class Observer:
         if (
             keys
             # A site that has come back may have lost a store, which its marks show only once it has rejoined.
-            and status.sites[standby].state not in ("fenced", "rejoining")
+            and status.sites[standby].state == "standby"
+            # Marks speak only for stores that answer.
+            and not self._cells[standby].has_failing_store(verdicts[standby])
             and not self._flaws.get(standby)
             and all(self._marks(standby).get(store, 0) >= journal.tip.start for store in DURABLE)
         ):
-            at_risk = {key for store in DURABLE for key in keys(standby, store) if key % 2 == 0 or state.alone}
+            at_risk = {key >> 1 for store in DURABLE for key in keys(standby, store) if key % 2 == 0 or state.alone}
             spilled = max(self._backlogs[standby][store].spilled(carried_too=state.alone) for store in DURABLE)
-            listers = self._listers.count(at_risk, latest or [], or_others=spilled > 0)
-            status.at_risk_keys = len(at_risk) + spilled + listers
+            hashes = None if spilled else {key // len(site.stores.cells) % _LISTED for key in at_risk}
+            listers = self._listers.count(hashes, dict(_listing(site.stores, latest or [])), at_risk.__contains__)
+            status.at_risk_keys = None if listers is None else len(at_risk) + spilled + listers
         return status
 
     def _behind_by_cell(self, name: str, site: SiteStatus, latest: list[Intent] | None) -> list[int | None]:
