@@ -275,3 +275,35 @@ async def audit_by_a_fast_clock_and_fail_over(world, clients, faults, operator):
 
 def test_the_latest_report_is_the_latest_in_the_journal():
     assert run_script(audit_by_a_fast_clock_and_fail_over, Layout()).offences == []
+
+
+async def switch_there_and_back_and_there(skew_s, world, clients, faults, operator):
+    """West's clock may be behind, so that its second order seems the older one."""
+    await asyncio.sleep(5)
+    with faults.lagging("blobs", 3):
+        await write(clients, FILE)
+        switches = [asyncio.create_task(operator.order(Switch("west")))]
+        await until(lambda: has_step(world, "west", "drain"))
+        switches.append(asyncio.create_task(operator.order(Switch("east"))))
+        await until(lambda: has_step(world, "east", "wait for an earlier operation"))
+        with patch.object(time, "time", lambda: world.loop.now - skew_s):
+            switches.append(asyncio.create_task(operator.order(Switch("west"))))
+            await asyncio.sleep(0.5)
+    assert [(await switch).outcome for switch in switches] == ["done"] * 3
+    assert operator.writer == "west"
+
+
+@pytest.mark.parametrize("skew_s", [0, 60])
+def test_switches_that_wait_keep_their_order(skew_s):
+    assert run_script(partial(switch_there_and_back_and_there, skew_s), Layout()).offences == []
+
+
+async def switch_both_ways_at_once(world, clients, faults, operator):
+    await asyncio.sleep(5)
+    began = world.loop.now
+    switches = await asyncio.gather(*(operator.order(Switch(site)) for site in ("east", "west")))
+    assert [switch.outcome for switch in switches] == ["done", "done"] and world.loop.now - began < 10
+
+
+def test_two_switches_that_find_each_other_do_not_wait_for_each_other():
+    assert run_script(switch_both_ways_at_once, Layout()).offences == []

@@ -59,9 +59,11 @@ async def _check(run: Run, order: operations.Switch, observer: Observer) -> Ende
     site, operation = run.site, run.operation
     run.step(operations.CHECK)
     state = await _state_or_refuse(run, order)
-    if state.writer == site.name:
-        if await wait_for_moves_away(run, order):
-            run.step(operations.CHECK)
+    # A way back waits for no order: writes are down, and any other would wait for its switch.
+    waited = not operation.part_of and await wait_for_moves_away(run, order)
+    if waited:
+        run.step(operations.CHECK)
+    if waited or state.writer == site.name:
         state = await _state_or_refuse(run, order)
     if state.writer == site.name:
         operation.write_pause_seconds = 0

@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 
+from msgspec import json
+
 from siteswitch.operations.reconcile import what_remains
 from siteswitch.operations.repair import count_open
 from siteswitch.operations.run import Ended, Run, notable
@@ -15,22 +17,30 @@ _ASK_S = 1.5
 
 
 async def wait_for_moves_away(run: Run, order: operations.Switch) -> bool:
-    """A switch to the writer is not "already so" while another takes the writes away. Returns whether any did."""
-    site, deadline = run.site, clock.now() + order.drain_timeout_s
+    """A switch comes after each switch to the other site that it finds, and that has yet to move the writes. Otherwise
+    that older order would undo it. Returns whether there was any."""
+    site, mine, deadline = run.site, run.operation, clock.now() + order.drain_timeout_s
     with contextlib.suppress(*FAULTS):
         async with asyncio.timeout(_ASK_S):
             await run.colleagues.pull()
-    away = [op for op in await notable(site) if isinstance(op.order, operations.Switch) and op.order.to != site.name]
-    waited = False
-    for other in away:
-        while await _is_running(run, other.id):
+    writes = site.journal.state.writer == site.name
+    due = (op for op in await notable(site) if not op.outcome and (writes or not op.begun))
+    away = [op.id for op in due if isinstance(op.order, operations.Switch) and op.order.to != site.name]
+    mine.comes_after, waited = json.encode(away).decode() if away else None, False
+    for id_ in away:
+        while (other := await _running(run, id_)) and not _gives_way(other, mine):
             if order.dry_run or clock.now() > deadline:
-                why = f"Switch {other.id} is moving the writes to {site.peer_name}."
+                why = f"Switch {id_} is moving the writes to {site.peer_name}."
                 raise Ended("refused", why, "Let it end, or `abort` it, then run the same command again.")
             run.step(operations.TURN)
             waited = True
             await asyncio.sleep(0.1)
     return waited
+
+
+def _gives_way(other: operations.Operation, mine: operations.Operation) -> bool:
+    """Two that were given at once may each have found the other. Only then do the machines' clocks decide."""
+    return mine.rank < other.rank and mine.id in json.decode(other.comes_after or "[]")
 
 
 async def await_switch_here(run: Run) -> operations.Operation | None:
@@ -72,13 +82,13 @@ async def join_earlier_rejoin(run: Run, order: operations.Rejoin) -> Ended | Non
     return None
 
 
-async def _is_running(run: Run, id_: str) -> bool:
+async def _running(run: Run, id_: str) -> operations.Operation | None:
     """A record stays unfinished for as long as its site is away, so someone there must still be at work on it."""
     site = run.site
     operation = await site.stores.casebook.operation(id_)
     if not operation or operation.outcome:
-        return False
+        return None
     if run.colleagues.answers(operation.controller):
-        return True
+        return operation
     told = await site.journal.ask(Inquire(id_), _ASK_S, nodes=list(site.config.places[site.peer_name].scribes))
-    return any(progress and not progress.outcome for progress in told.values())
+    return operation if any(progress and not progress.outcome for progress in told.values()) else None
