@@ -6,7 +6,7 @@ from functools import partial
 from unittest.mock import patch
 
 import pytest
-from steps import holds, lines, refuse, until, write
+from steps import lines, refuse, until, write
 
 from siteswitch.protocol.messages.moves import Yield
 from siteswitch.protocol.messages.readiness import Probe
@@ -99,13 +99,12 @@ async def use_up_the_pause_on_trials(max_pause_s, world, clients, faults, operat
     with once_open(world, patch.object(world.storage.sites["west"].rows[0], "try_write", refuse)):
         ended = await operator.order(Switch("west", max_pause_s), 70)
     assert "west took over, but cannot take every kind of write" in ended.reason
-    return (ended.outcome, ended.writer) == ("aborted", "east")
+    assert (ended.outcome, ended.writer) == ("aborted", "east") and ended.write_pause_seconds < 10
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/no-way-back-after-a-short-pause.md")
 @pytest.mark.parametrize("max_pause_s", [1, 4])
 def test_a_switch_goes_back_though_its_trials_have_used_up_its_pause(max_pause_s):
-    assert holds(partial(use_up_the_pause_on_trials, max_pause_s), Layout())
+    assert run_script(partial(use_up_the_pause_on_trials, max_pause_s), Layout()).offences == []
 
 
 async def write_a_minute_after_a_database_was_lost(world, clients, faults, operator):

@@ -32,6 +32,7 @@ _FIRST_WRITE_S = 10.0
 _SETTLING_S = 3.0
 """A store or a guard that has just been started gets this long."""
 _AGAIN_S = 0.25
+_LEAST_WAY_BACK_S = 10.0
 
 
 async def before_switch(run: Run, state: State, survey: Survey) -> str:
@@ -77,8 +78,10 @@ async def after_switch(
             return ended
         operation.trial_failure = _failure(run, problems)
     failure, back = operation.trial_failure or "", None
-    left_s -= earlier_s + clock.now() - began
-    if unattended_s is not None and not operation.part_of and left_s >= 1 and _moved_by(run, operation.id):
+    # The order's limit is for its own fence. Staying would be a pause with no end, so the way back is always tried.
+    used_s = (operation.write_pause_seconds or 0) + earlier_s + clock.now() - began
+    left_s = max(MAX_PAUSE_S - used_s, _LEAST_WAY_BACK_S)
+    if unattended_s is not None and not operation.part_of and _moved_by(run, operation.id):
         back = operations.Switch(
             site.peer_name, left_s / 2, left_s / 2, why=f"The way back from switch {operation.id}."
         )
