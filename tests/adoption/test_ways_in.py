@@ -195,7 +195,7 @@ def test_a_failover_undoes_no_delete_whose_rows_have_not_arrived(app, ways):
 def back_after_the_rejoin(app, ways):
     """East deletes what west wrote unseen, and then west rejoins."""
     ways.lab.heal()
-    app.rejoin() if app.writer == "west" else app.switch()
+    app.rejoin() if app.writer == "west" else app.must("switch", "--to", "west", "--accept-untried")
     missed = ways.create("sql-missed", "west")
     ways.until(partial(ways.has, "east", missed))
     ways.lab.kill("east")

@@ -32,6 +32,11 @@ _drain_timeout = click.option(
     metavar="S",
     help="How long SITE may take to catch up first. [default: 300]",
 )
+_accept_untried = click.option(
+    "--accept-untried",
+    is_flag=True,
+    help="Go ahead although SITE lacks a kind of guard that the writer has, or has seen no login of a role it serves.",
+)
 _expect_epoch = click.option("--expect-epoch", type=click.IntRange(0), metavar="N", help="Refuse in any other epoch.")
 
 
@@ -76,6 +81,7 @@ def _confirmed(session: Session, type_: str, order: Json, word: str) -> Json:
 @_to
 @_max_pause
 @_drain_timeout
+@_accept_untried
 @_expect_epoch
 @_dry_run
 @why_option
@@ -89,6 +95,7 @@ def switch(session: Session, **order: Any) -> None:
 @click.option("--to", metavar="SITE", shell_complete=complete_site, help="The site to try. [default: the standby]")
 @_max_pause
 @_drain_timeout
+@_accept_untried
 @why_option
 @with_session
 def rehearse(session: Session, **order: Any) -> None:

@@ -29,7 +29,7 @@ from siteswitch.protocol.keys import Key
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.auditors import Ping
 from siteswitch.protocol.messages.controllers import Changes, JobCheckIn, Start, Sync, Watch
-from siteswitch.protocol.messages.readiness import CheckIn, Guards, Process
+from siteswitch.protocol.messages.readiness import AskWaysIn, CheckIn, Guards, Process
 from siteswitch.protocol.operations import AnyOrder, Operation
 from siteswitch.protocol.versions import Version
 from siteswitch.recovery.losses.release import Releaser
@@ -87,6 +87,8 @@ class Controller:
                 return await self._observer.jobs.check_in(call)
             case Guards():
                 return await self._guards(call)
+            case AskWaysIn(answered):
+                return self._roll.ways_in(answered=answered)
             case Start(id_, order, who, only_copy, part_of):
                 return await self._start_here(id_, order, who, only_copy, part_of)
             case Watch(id_, revision, wait_s):

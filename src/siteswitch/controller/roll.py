@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from siteswitch.guard.health import CHECK_IN_S
 from siteswitch.protocol import readiness
 from siteswitch.protocol.messages.readiness import CheckIn, Process
+from siteswitch.protocol.ways_in import WaysIn, joined
 from siteswitch.runtime import clock
 from siteswitch.runtime.tasks import Signal
 from siteswitch.stores.base import Rows
@@ -60,6 +61,10 @@ class Roll:
         self._answered.notify()
         await self._called.until(lambda: call.leaving or call.trying or call.answered != self._roll_call, CHECK_IN_S)
         return self._roll_call
+
+    def ways_in(self, *, answered: bool) -> WaysIn:
+        heard = (entry for entry in self._entries.values() if clock.now() - entry.heard_at < _SILENT_S)
+        return joined(entry.process.ways_in for entry in heard if not answered or entry.answered >= self._roll_call)
 
     async def guards(self, *, roll_call: bool, patience_s: float) -> tuple[list[Process], list[str]]:
         """Those that are running, and the names of those that have fallen silent."""

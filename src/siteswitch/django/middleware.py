@@ -24,6 +24,7 @@ from siteswitch.django.requests import RequestTransaction
 from siteswitch.django.scope import Scope, current, guard, serving, within
 from siteswitch.guard import (
     ConditionFailed,
+    Guard,
     GuardError,
     InvalidRequest,
     NotFound,
@@ -54,6 +55,7 @@ class GuardMiddleware:
         whole = RequestTransaction(request, Outcome(before.committed, before.unknown), guard())
         try:
             if request.path_info in _PROBES:
+                guard().run(_note_balanced)
                 guard().expect_read()
                 use = None if "site" in request.GET and guard().writable() else _PROBES[request.path_info]
                 problems = guard().problems(use) if use else []
@@ -247,3 +249,8 @@ def _answer(request: HttpRequest, error: GuardError, outcome: Outcome) -> HttpRe
     if isinstance(error, WrongSite) and not outcome.took_effect:
         response["Location"] = error.url.rstrip("/") + request.get_full_path()
     return response
+
+
+async def _note_balanced(opened: Guard) -> None:
+    """A process that a load balancer probes is a server, and not a job that runs only at the writer."""
+    opened.health.fronts.add("Django server")

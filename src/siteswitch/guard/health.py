@@ -22,6 +22,7 @@ from siteswitch.protocol import readiness
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.messages.readiness import CheckIn, Process
 from siteswitch.protocol.readiness import Use
+from siteswitch.protocol.ways_in import WaysIn, joined
 from siteswitch.runtime import clock
 from siteswitch.runtime.latest import Latest
 from siteswitch.runtime.retry import repeat
@@ -55,6 +56,9 @@ class Health:
         self._scribe = Latest(site.tasks, self._ask_scribe)
         self._anew = Latest(site.tasks, self._try_new_connection)
         self._needs: list[Latest[list[Problem]]] = []
+        self.fronts: set[str] = set()
+        """The ways by which an application reaches this guard. A switch needs each at the other site too."""
+        self.logins: list[Callable[[], WaysIn]] = []
         self._watching, self._started_at = False, clock.now()
         self._name = f"{socket.gethostname()}:{os.getpid()}/{zlib.crc32(holder_name.encode()):08x}"
         self._introspection = Introspection(site.config, self._name, site.name, "guard", site.network, site.tasks)
@@ -178,4 +182,5 @@ class Health:
         process.problems += (problem for need in self._needs for problem in need.value or ())
         state, lapsed_s = self._holder.state, clock.now() - max(self._holder.serves_until, self._started_at)
         process.problems += readiness.of_lease(self._site.name, state, lapsed_s)
+        process.ways_in = joined([WaysIn(frozenset(self.fronts)), *(logins() for logins in self.logins)])
         return process

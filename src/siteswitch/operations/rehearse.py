@@ -26,7 +26,7 @@ async def rehearse(run: Run, order: operations.Rehearse, observer: Observer, fir
     if state.writer == site.name:
         return Ended("refused", f"{site.name} already writes.", f"Run `rehearse --to {site.peer_name}`.")
     run.step("try each kind of write")
-    warnings = await trial.before_switch(run, state, observer.survey)
+    warnings = await trial.before_switch(run, order, state, observer.survey)
     pause_s = await _drain(run, order, state)
     began = clock.now()
     held = await fire(run, ("pause",), limit_s=min(order.max_pause_s, MAX_PAUSE_S) / 2)

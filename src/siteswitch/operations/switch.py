@@ -68,7 +68,7 @@ async def _check(run: Run, order: operations.Switch, observer: Observer) -> Ende
     if state.writer == site.name:
         operation.write_pause_seconds = 0
         return await _as_the_first(run, observer) or Ended("done", f"{site.name} already writes.")
-    warnings = await trial.before_switch(run, state, observer.survey)
+    warnings = await trial.before_switch(run, order, state, observer.survey)
     if operation.unprotected_tables and (tables := site.stores.tables()):
         # The survey's list may be from before an `adopt`. The check has shown that both sites protect the same tables.
         protected = (await tables.layout()).protected

@@ -8,19 +8,24 @@ import asyncio
 import contextlib
 from collections.abc import Awaitable
 
+from msgspec.structs import replace
+
 from siteswitch.auditor.probes import LONGEST_S
 from siteswitch.network.calls import Unreachable
 from siteswitch.operations.moves import MAX_PAUSE_S, OPEN_S
 from siteswitch.operations.run import Ended, Run
 from siteswitch.operations.status.survey import Survey
-from siteswitch.protocol import operations, readiness
+from siteswitch.protocol import operations, readiness, ways_in
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.journal import State
 from siteswitch.protocol.messages.controllers import Start, Watch
 from siteswitch.protocol.messages.moves import Inquire
+from siteswitch.protocol.messages.readiness import AskWaysIn
 from siteswitch.protocol.moves import way_back_of
 from siteswitch.protocol.operations import Operation
+from siteswitch.protocol.readiness import Verdict
 from siteswitch.protocol.trust import recorded_through
+from siteswitch.protocol.ways_in import WaysIn
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import persist
@@ -32,17 +37,29 @@ _FIRST_WRITE_S = 10.0
 _SETTLING_S = 3.0
 """A store or a guard that has just been started gets this long."""
 _AGAIN_S = 0.25
+_ASK_S = 2.0
 _LEAST_WAY_BACK_S = 10.0
 
 
-async def before_switch(run: Run, state: State, survey: Survey) -> str:
+async def before_switch(run: Run, order: operations.Switch | operations.Rehearse, state: State, survey: Survey) -> str:
     """Refuses unless this site is ready. Returns what else is wrong with it, for a dry run to say."""
     site, began = run.site, clock.now()
     if state.failover or state.sites[site.name].standing != "member":
         why = f"{site.name} has not rejoined since the last failover."
         raise Ended("refused", why, f"Run `rejoin --site {site.name}` first.")
     writer = site.tasks.spawn(site.network.call(state.scribe, Inquire(""), 2.0))
-    trying = site.tasks.spawn(survey.try_site(site.name))
+    writers = site.tasks.spawn(_writers_ways_in(run, order))
+
+    async def try_site() -> Verdict:
+        verdict = await survey.try_site(site.name)
+        if not verdict.ready or (theirs := await writers) == WaysIn():
+            return verdict
+        own = await site.network.call(run.operation.controller, AskWaysIn(answered=True), _ASK_S)
+        untried = ways_in.untried(site.name, own, state.writer, theirs)
+        problems = [replace(found, fix=f"{found.fix} To go without, add --accept-untried.") for found in untried]
+        return readiness.verdict([*problems, *verdict.warnings], writer=False)
+
+    trying = site.tasks.spawn(try_site())
     try:
         await writer
     except Unreachable as error:
@@ -53,13 +70,21 @@ async def before_switch(run: Run, state: State, survey: Survey) -> str:
     while not verdict.ready and clock.now() - began < patience_s:
         patience_s = _SETTLING_S
         await asyncio.sleep(2 * _AGAIN_S)
-        verdict = await survey.try_site(site.name)
+        verdict = await try_site()
     if not verdict.ready:
         why = f"{site.name} cannot take over. {readiness.summary(verdict.problems)}"
         raise Ended("refused", why, verdict.problems[0].fix)
     if (tables := site.stores.tables()) and not run.operation.order.dry_run:
         await tables.tend_sequences(site.config.parity_of(site.name))
     return f" Also note: {readiness.summary(verdict.warnings)}" if verdict.warnings else ""
+
+
+async def _writers_ways_in(run: Run, order: operations.Switch | operations.Rehearse) -> WaysIn:
+    """A switch needs only the writer's scribe, so it goes ahead if no controller there can say."""
+    with contextlib.suppress(Unreachable):
+        if not order.accept_untried:
+            return await run.colleagues.call_peer(AskWaysIn(), _ASK_S)
+    return WaysIn()
 
 
 async def after_switch(
@@ -83,7 +108,7 @@ async def after_switch(
     left_s = max(MAX_PAUSE_S - used_s, _LEAST_WAY_BACK_S)
     if unattended_s is not None and not operation.part_of and _moved_by(run, operation.id):
         back = operations.Switch(
-            site.peer_name, left_s / 2, left_s / 2, why=f"The way back from switch {operation.id}."
+            site.peer_name, left_s / 2, left_s / 2, accept_untried=True, why=f"The way back from switch {operation.id}."
         )
     elif not returning:
         return _stuck(run, failure)

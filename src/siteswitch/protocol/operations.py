@@ -27,6 +27,7 @@ class Switch(Order, frozen=True):
     max_pause_s: float = 60
     drain_timeout_s: float = 300
     expect_epoch: int | None = None
+    accept_untried: bool = False
 
 
 class Rehearse(Order, frozen=True):
@@ -35,6 +36,7 @@ class Rehearse(Order, frozen=True):
     to: str
     max_pause_s: float = 60
     drain_timeout_s: float = 300
+    accept_untried: bool = False
 
 
 class Failover(Order, frozen=True):

@@ -12,10 +12,13 @@ from typing import Any
 
 from siteswitch.frontends.gateway.connection import Connection, End
 from siteswitch.frontends.gateway.database import ASK_FOR_TLS
+from siteswitch.frontends.gateway.logins import Logins
 from siteswitch.frontends.gateway.sql.host import Host
 from siteswitch.frontends.gateway.sql.login import CANCEL_CODE
 from siteswitch.frontends.gateway.sql.wire import Fatal
 from siteswitch.guard.guard import CLOSING_S
+from siteswitch.protocol.ways_in import WaysIn
+from siteswitch.runtime import clock
 from siteswitch.runtime.keepalive import keep_alive
 from siteswitch.runtime.retry import repeat
 from siteswitch.runtime.tasks import Tasks
@@ -34,7 +37,9 @@ class Listener:
     ) -> None:
         """With `tls`, no client may log in without it."""
         self.tls, self._listening, self._host = tls, listening, partial(host, self)
-        self.connections: set[Connection] = set()
+        self.connections: dict[Connection, float] = {}
+        """Each with when it was made."""
+        self._logins = Logins()
         self._tasks = Tasks()
         listening.setblocking(False)
         self._accepting = self._tasks.spawn(self._accept())
@@ -43,6 +48,16 @@ class Listener:
     async def _leave_deposed(self) -> None:
         for connection in self.connections:
             connection.leave_if_deposed()
+
+    def ways_in(self) -> WaysIn:
+        for connection, made_at in self.connections.items():
+            self._note_login(connection, made_at)
+        return self._logins.ways_in()
+
+    def _note_login(self, connection: Connection, made_at: float) -> None:
+        """Only the server's word counts, which it gives once it has let the client in."""
+        if role := connection.session.channel.backend.settings.get(b"session_authorization"):
+            self._logins.note(role.decode(errors="replace"), made_at)
 
     def is_committing(self, cancel_key: bytes) -> bool:
         sessions = (connection.session for connection in self.connections)
@@ -83,10 +98,10 @@ class Listener:
                 connection.session.from_client(head)
                 secured: dict[str, Any] = {} if head else {"ssl": self.tls}
                 transport, _ = await loop.connect_accepted_socket(lambda: connection.client, link.dup(), **secured)
-            self.connections.add(connection)
+            self.connections[connection] = clock.now()
             deadline = loop.call_later(_LOGIN_S, _expect_login, connection)
             connection.ended.add_done_callback(lambda _: deadline.cancel())
-            connection.ended.add_done_callback(lambda _: self.connections.remove(connection))
+            connection.ended.add_done_callback(lambda _: self._note_login(connection, self.connections.pop(connection)))
             if not transport.is_closing():
                 keep_alive(transport)
 

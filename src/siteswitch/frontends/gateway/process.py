@@ -81,9 +81,14 @@ async def _serve(config: Config, name: str, addresses: Addresses, certificate: T
         if addresses.s3:
             ON_HANGUP.append((signatures := Signatures(config)).take_in)
             await serve_http(Service(Operations(site, guard), signatures).answer, *listen("S3", addresses.s3))
+            guard.health.fronts.add("S3 gateway")
         for what, address, host in (("SQL", addresses.sql, Guarded), ("migrations", addresses.migrations, Drafting)):
             if address:
-                stack.push_async_callback(Listener(*listen(what, address), partial(host, guard, tables.database)).close)
+                listener = Listener(*listen(what, address), partial(host, guard, tables.database))
+                stack.push_async_callback(listener.close)
+                guard.health.logins.append(listener.ways_in)
+        if addresses.sql:
+            guard.health.fronts.add("SQL gateway")
         if addresses.http:
             await serve_http(_Probes(guard, name).answer, _bind(addresses.http))
         gc.freeze()

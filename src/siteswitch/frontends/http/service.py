@@ -70,6 +70,7 @@ class _Service(Front):
 
     def __init__(self, config: Config, tokens: Tokens, guard: Guard, site: str) -> None:
         super().__init__(guard, site)
+        guard.health.fronts.add("HTTP guard")
         self._kinds, self._tokens = config.kinds, tokens
         self._large_rows = asyncio.Semaphore(_LARGE_ROWS_AT_ONCE)
 

@@ -9,6 +9,7 @@ from siteswitch.protocol.journal import Store
 from siteswitch.protocol.layouts import Layout
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.versions import Version
+from siteswitch.protocol.ways_in import WaysIn
 
 
 class Process(Struct):
@@ -31,6 +32,7 @@ class Process(Struct):
     """Until the certificate that it uses expires."""
     own_problems: list[Problem] = []
     """With what its own machine gives it: its certificate's files, its hooks and its renderers."""
+    ways_in: WaysIn = WaysIn()
 
 
 class Describe(Call[Process]):
@@ -58,6 +60,13 @@ class Guards(Call[tuple[list[Problem], list[Process]]]):
     """Otherwise the reply has only their problems."""
     patience_s: float = 0
     """How long to wait for the guards that have answered the roll call and are still trying."""
+
+
+class AskWaysIn(Call[WaysIn]):
+    """Asks a controller about all the guards of its site."""
+
+    answered: bool = False
+    """Only those that have answered its latest roll call, and so are certainly running."""
 
 
 class Probed(Struct):
