@@ -8,7 +8,7 @@
 
 **Fix.** All three name the life that they began in, and `apply_whole` refuses any other. They then start again from the stored mark. A condition on the life was not enough on PostgreSQL: the statement passed it, waited for a restore's lock, and then wrote. It now locks `revisions` first.
 
-**Elsewhere.** Puts, tombstones and losses depend on no other key's write, so they may arrive in any life. Adopted rows whose values have left the journal are copied one by one, into a database that has been made to owe them. That copy names no life. A second restore during it, to a backup whose marks have not fallen, might show the same gap. We have not tried that.
+**Elsewhere.** Puts, tombstones and losses depend on no other key's write, so they may arrive in any life. Adopted rows whose values have left the journal are copied one by one, into a database that has been made to owe them. That copy named no life at first, and [now does](../fenced-calls.md#by-life).
 
 **Cost.** There is no further round trip. After a restart that lost nothing, a transaction waits until the database has been admitted.
 

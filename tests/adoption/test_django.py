@@ -155,6 +155,19 @@ async def test_a_plain_site_is_adopted_with_its_rows_and_files(app, django_site,
     assert await browser.send("west", "/wiki/Old/?a=b", {}) == (307, f"{django_site.url('east')}/wiki/Old/?a=b")
 
 
+async def test_no_switch_goes_to_a_site_where_django_cannot_log_in(app, django_site, browser):
+    async def is_refused():
+        await browser.send(app.standby, "/readable")
+        return "takes no login" in app.lab.run("switch", "--to", app.standby, "--dry-run")[1]["reason"]
+
+    await app.sql(app.standby, "ALTER ROLE wiki PASSWORD 'another'")
+    try:
+        await app.until(is_refused)
+    finally:
+        await app.sql(app.standby, f"ALTER ROLE wiki PASSWORD '{django_site.environments[app.standby]['PGPASSWORD']}'")
+    assert app.lab.run("switch", "--to", app.standby, "--dry-run")[1]["outcome"] == "done"
+
+
 def test_metrics_count_the_commits_of_every_worker(django_site, monkeypatch, tmp_path):
     monkeypatch.setenv("PROMETHEUS_MULTIPROC_DIR", str(tmp_path))
     code = "from wiki.models import Page; Page.objects.create(title='Counted').delete()"

@@ -77,6 +77,27 @@ def value(connection, sql):
     return connection.execute(sql).fetchone()[0]
 
 
+async def test_no_switch_goes_to_a_site_whose_gateway_has_not_let_in_a_role_that_is_in_use(app, connect):
+    async def refusal():
+        result = app.lab.run("switch", "--to", app.standby, "--dry-run")[1]
+        return result["reason"] if result["outcome"] == "refused" else ""
+
+    async def names_the_role():
+        return "The role courier uses" in await refusal()
+
+    await app.everywhere("CREATE USER courier PASSWORD 'secret'")
+    await app.sql(app.standby, "ALTER ROLE courier PASSWORD 'another'")
+    connect(app.standby).close()
+    with connect(app.writer, user="courier"):
+        with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+            connect(app.standby, user="courier")
+        await app.until(names_the_role)
+        assert app.lab.run("switch", "--to", app.standby, "--dry-run", "--accept-untried")[1]["outcome"] == "done"
+        await app.sql(app.standby, "ALTER ROLE courier PASSWORD 'secret'")
+        connect(app.standby, user="courier").close()
+        assert await refusal() == ""
+
+
 def test_lastval_names_the_row_that_was_inserted(connect):
     with connect() as client:
         client.execute("INSERT INTO users VALUES (21), (2000000001)")

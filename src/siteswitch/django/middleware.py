@@ -17,14 +17,13 @@ from django.utils.translation import get_language
 from prometheus_client import CONTENT_TYPE_LATEST, REGISTRY, CollectorRegistry, generate_latest
 from prometheus_client.multiprocess import MultiProcessCollector
 
-from siteswitch.django import asgi, hooks
+from siteswitch.django import asgi, hooks, way_in
 from siteswitch.django.clients import Backlog
 from siteswitch.django.outcome import Outcome
 from siteswitch.django.requests import RequestTransaction
 from siteswitch.django.scope import Scope, current, guard, serving, within
 from siteswitch.guard import (
     ConditionFailed,
-    Guard,
     GuardError,
     InvalidRequest,
     NotFound,
@@ -55,7 +54,7 @@ class GuardMiddleware:
         whole = RequestTransaction(request, Outcome(before.committed, before.unknown), guard())
         try:
             if request.path_info in _PROBES:
-                guard().run(_note_balanced)
+                way_in.announce()
                 guard().expect_read()
                 use = None if "site" in request.GET and guard().writable() else _PROBES[request.path_info]
                 problems = guard().problems(use) if use else []
@@ -249,8 +248,3 @@ def _answer(request: HttpRequest, error: GuardError, outcome: Outcome) -> HttpRe
     if isinstance(error, WrongSite) and not outcome.took_effect:
         response["Location"] = error.url.rstrip("/") + request.get_full_path()
     return response
-
-
-async def _note_balanced(opened: Guard) -> None:
-    """A process that a load balancer probes is a server, and not a job that runs only at the writer."""
-    opened.health.fronts.add("Django server")

@@ -10,7 +10,7 @@ import os
 import random
 import socket
 import zlib
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from functools import partial
 
 from msgspec.structs import replace
@@ -54,7 +54,8 @@ class Health:
             for part in self._parts
         }
         self._scribe = Latest(site.tasks, self._ask_scribe)
-        self._anew = Latest(site.tasks, self._try_new_connection)
+        self._anew = [Latest(site.tasks, self._try_new_connection)]
+        """Tried at each roll call, and then for as long as they fail."""
         self._needs: list[Latest[list[Problem]]] = []
         self.fronts: set[str] = set()
         """The ways by which an application reaches this guard. A switch needs each at the other site too."""
@@ -72,6 +73,14 @@ class Health:
         """Something besides the stores, without which this process could not serve after a move."""
         self._needs.append(Latest(self._site.tasks, ask))
 
+    def try_login(self, log_in: Callable[[], Awaitable[object]]) -> None:
+        """With the application's own role and password, where this process has them."""
+
+        async def ask() -> list[Problem]:
+            return _blockers(await attempt(f"{self._site.name} application's database", "login", log_in()))
+
+        self._anew.append(Latest(self._site.tasks, ask))
+
     def watch(self) -> None:
         """Keep trying the stores from now on."""
         if not self._watching:
@@ -82,8 +91,9 @@ class Health:
         await self._look("write", self._cells())
         for need in self._needs:
             await need.get(_AGAIN_S["read"])
-        if self._anew.value:
-            await self._anew.get(_AGAIN_S["read"])
+        for anew in self._anew:
+            if anew.value:
+                await anew.get(_AGAIN_S["read"])
 
     async def problems(self, use: Use, cell: int | None) -> list[Problem]:
         """Of the stores of that cell, or else of the process's own, and for a write of the scribe too."""
@@ -167,8 +177,8 @@ class Health:
                 if 0 <= answered < roll_call:
                     await self._scribe.get(0)  # A switch is near, and must not wait for every guard to connect.
                     looking = self._look("write", self._cells(), LIMIT_S + 1, now=True)
-                    trials = {self._site.tasks.spawn(looking), self._site.tasks.spawn(self._anew.fresh())}
-                    trials |= {self._site.tasks.spawn(need.fresh()) for need in self._needs}
+                    trials = {self._site.tasks.spawn(looking)}
+                    trials |= {self._site.tasks.spawn(one.fresh()) for one in (*self._anew, *self._needs)}
                 if trials:
                     _, trials = await asyncio.wait(trials, timeout=_ROLL_CALL_S)
                 answered = roll_call
@@ -178,7 +188,8 @@ class Health:
         process = await self._introspection.describe(controllers)
         mine = {part.name for part in self._parts if any(index in self._cells() for index in part.indexes)}
         found = (each for (_, name), latest in self._found.items() if name in mine for each in latest.value or ())
-        process.problems = list({problem.where: problem for problem in (*(self._anew.value or ()), *found)}.values())
+        refused = (problem for anew in self._anew for problem in anew.value or ())
+        process.problems = list({problem.where: problem for problem in (*refused, *found)}.values())
         process.problems += (problem for need in self._needs for problem in need.value or ())
         state, lapsed_s = self._holder.state, clock.now() - max(self._holder.serves_until, self._started_at)
         process.problems += readiness.of_lease(self._site.name, state, lapsed_s)
