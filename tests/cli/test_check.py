@@ -2,8 +2,12 @@
 
 import re
 import shutil
+import subprocess
+import sys
+import tomllib
 
 import psycopg
+import tomli_w
 
 from siteswitch.guard import Payload, connect_sync
 from siteswitch_lab import configs
@@ -71,6 +75,23 @@ def test_a_hook_that_only_the_standby_cannot_run_is_named(make_lab, wait_for):
 
     wait_for(found)
     assert "env:NEVER_SET" in found()[0] and "west-controller-0" in found()[0]
+
+
+def test_restarts_can_go_on_once_any_controller_has_a_keeper_s_new_address(make_lab, wait_for, tmp_path, request):
+    lab = make_lab(content=False)
+    [keeper] = lab.nodes("witness", "keeper")
+    lab.wipe("witness")
+    for path in (lab.config_path, *configs.path_of(lab.folder, keeper.name).parent.glob("*-0.toml")):
+        if "places" in (table := tomllib.loads(path.read_text())):
+            table["places"]["witness"]["keepers"][keeper.name] = {"address": f"{keeper.host}:{keeper.port() + 50}"}
+            path.write_text(tomli_w.dumps(table))
+    command = ["-c", configs.path_of(lab.folder, keeper.name), "serve", keeper.name, "--data-dir", tmp_path / "new"]
+    moved = subprocess.Popen([sys.executable, "-m", "siteswitch", *command])
+    request.addfinalizer(lambda: (moved.kill(), moved.wait()))
+    [silent] = [each for each in lab.run("check", "--rolling")[1]["problems"] if each["where"] == keeper.name]
+    assert "restart the controllers first" in silent["fix"]
+    lab.restart("west-controller-0")
+    wait_for(lambda: lab.run("check", "--rolling")[0] == 0)
 
 
 def test_a_schema_that_was_changed_at_one_site_is_named(make_lab):

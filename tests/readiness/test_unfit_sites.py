@@ -191,6 +191,38 @@ def test_a_site_whose_application_has_died(lab, operator):
         operator.sees_west_unfit("No guard at west is running")
 
 
+def second_shard(table):
+    for site in ("east", "west"):
+        [shard] = rows = table["places"][site]["rows"]
+        rows.append(
+            {"primary": shard["primary"].replace("?", "2?") + "2" * ("?" not in shard["primary"]), "password": "x"}
+        )
+
+
+def swapped_databases(table):
+    east, west = table["places"]["east"], table["places"]["west"]
+    east["rows"], west["rows"] = west["rows"], east["rows"]
+
+
+def test_no_restart_is_advised_or_allowed_with_a_change_that_would_stop_the_site(lab, operator):
+    changes = {
+        "Undo the change to `the number of shards`": second_shard,
+        "Undo the change to `the order of the shards`": swapped_databases,
+        "Undo the change to `the sites' names`": lambda table: table["places"].update(
+            north=table["places"].pop("west")
+        ),
+        "Undo the change to `slices`": lambda table: table.update(slices=7, retention={"revisions": 9}),
+        "No process can start with it": lambda table: table.update(slices="two"),
+    }
+    for advice, change in changes.items():
+        with edited(configs.path_of(lab.folder, "west-scribe-0"), change):
+            for options in ((), ("--rolling",)):
+                code, answer = lab.run("check", *options)
+                assert (code, [advice in each["fix"] for each in answer["problems"]]) == (5, [True]), answer
+    with edited(lab.config_path, second_shard):
+        assert "`the number of shards`" in operator.check("--rolling")
+
+
 def test_an_edited_file_that_the_nodes_have_not_loaded(lab, operator):
     with edited(lab.config_path, lambda table: table["kinds"].update(avatar={"body": "blobs"})):
         assert "`kinds` is not loaded by" in operator.check()

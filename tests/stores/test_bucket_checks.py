@@ -57,12 +57,16 @@ async def test_versioning_is_a_problem_even_when_suspended_or_unreadable(tmp_pat
 
 
 @asynccontextmanager
-async def denying(config, port, denied):
+async def denying(config, port, denied, largest=1 << 30):
     """The real bucket, behind a front that refuses what a narrow policy makes Amazon's refuse."""
 
     async def forward(request):
+        if (request.content_length or 0) > largest:
+            return web.Response(status=413)
         url = URL(config.endpoints[0] + request.raw_path, encoded=True)
-        async with aiohttp.request(request.method, url, headers=request.headers, data=await request.read()) as answer:
+        async with aiohttp.request(
+            request.method, url, headers=request.headers, data=await request.content.read()
+        ) as answer:
             if denied(request, answer):
                 return web.Response(status=403, text="<Error><Code>AccessDenied</Code></Error>")
             return web.Response(status=answer.status, body=await answer.read())
@@ -79,6 +83,13 @@ async def test_a_missing_key_that_gives_403_blocks_the_site(stores_lab, unused_t
     async with denying(config, unused_tcp_port, lambda _, answer: answer.status == 404) as narrow:
         [found] = await problems_of(narrow)
     assert found.startswith("blocker") and "403 for a missing key" in found
+
+
+async def test_a_proxy_that_refuses_large_requests_blocks_the_site(stores_lab, unused_tcp_port):
+    config = stores_lab.config().places["west"].blobs
+    async with denying(config, unused_tcp_port, lambda *_: False, largest=1 << 20) as narrow:
+        [found] = await problems_of(narrow)
+    assert found.startswith("blocker") and "refuses a request of 8 MiB" in found
 
 
 async def test_a_setting_that_cannot_be_read_has_not_passed(stores_lab, unused_tcp_port):

@@ -7,14 +7,14 @@ import click
 import msgspec
 
 from siteswitch.cli import wording
-from siteswitch.cli.client import NoContact
+from siteswitch.cli.client import Controllers, NoContact
 from siteswitch.cli.outcome import USAGE_EXIT, Failure, Json
 from siteswitch.cli.session import Session, examples, with_session
 from siteswitch.config import ConfigError
 from siteswitch.config.exposure import exposures
 from siteswitch.config.fingerprint import local_settings, shared_settings
 from siteswitch.config.slips import slips
-from siteswitch.protocol import readiness
+from siteswitch.protocol import readiness, rollout
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.messages.readiness import Process
 
@@ -39,20 +39,26 @@ def check(session: Session, offline: bool, rolling: bool) -> None:
             session.finish({"outcome": "needs_attention", "problems": idle, "processes": []}, wording.check)
         session.finish({"outcome": "done", "problems": []}, lambda _: "The configuration is in order.")
     try:
-        answer = session.at_writer().get("/api/check", 90)
-        problems = msgspec.convert(answer["problems"], list[Problem])
-        processes = msgspec.convert(answer["processes"], list[Process])
+        problems, processes = _ask(controllers := session.at_writer())
+        # One that has yet to load the file may look for a node at an address that it has left.
+        current = [each.name for each in processes if each.role == "controller" and not each.not_loaded]
+        if rolling and rollout.pending(problems) and controllers.prefer_among(current):
+            problems, processes = _ask(controllers)
     except NoContact as error:
         problems, processes = _check_from_here(session, error)
     config = session.config
     file = Process(str(session.path), "", "", "", shared_settings(config), local_settings(config, controller=True))
     problems += readiness.of_file(file, processes, config.node_names())
     problems += _idle_hooks(session)
-    if rolling:
-        problems = [problem for problem in problems if problem.where != readiness.CONFIGURATION]
+    problems = rollout.pending(problems) if rolling else rollout.without_harmful_advice(problems)
     outcome = "needs_attention" if problems else "done"
     result = {"outcome": outcome, "problems": msgspec.to_builtins(problems), "processes": list(map(_view, processes))}
     session.finish(result, wording.check)
+
+
+def _ask(controllers: Controllers) -> tuple[list[Problem], list[Process]]:
+    answer = controllers.get("/api/check", 90)
+    return msgspec.convert(answer["problems"], list[Problem]), msgspec.convert(answer["processes"], list[Process])
 
 
 def _idle_hooks(session: Session) -> Iterator[Problem]:

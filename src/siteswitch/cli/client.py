@@ -7,7 +7,7 @@ costs a moment's wait, and is never left holding an order to carry out when it w
 import json
 import ssl
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass
 from http.client import HTTPException
 from queue import Empty, SimpleQueue
@@ -64,6 +64,12 @@ class Controllers:
 
     def prefer(self, site: str) -> None:
         self._order.sort(key=lambda controller: controller.site != site)
+
+    def prefer_among(self, names: Collection[str]) -> bool:
+        """Whether that puts another controller first."""
+        first = self._order[0]
+        self._order.sort(key=lambda controller: controller.name not in names)
+        return self._order[0] != first
 
     def status(self, *, brief: bool = False) -> Json:
         """Ask all at once and trust the best informed. Later requests go first to the writer's site."""

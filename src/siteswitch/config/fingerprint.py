@@ -10,6 +10,7 @@ import msgspec
 
 from siteswitch.config.settings import Config
 from siteswitch.protocol.cache_lists import Role, claim_name
+from siteswitch.protocol.rollout import SHARDS, SITES
 
 Digests = dict[str, str]
 """By the part's key in the file."""
@@ -22,6 +23,7 @@ def shared_settings(config: Config) -> Digests:
     """What every process of the deployment must agree on."""
     parts: dict[str, Any] = {key: getattr(config, key) for key in config.__struct_fields__ if key not in _APART}
     parts["gateway.caches"] = sorted(config.gateway.caches)
+    parts[SITES], parts[SHARDS] = config.sites, len(config.places[config.sites[0]].rows)
     for name, place in config.places.items():
         parts[f"places.{name}"] = (
             {role: sorted(nodes) for role, nodes in place.nodes().items()},

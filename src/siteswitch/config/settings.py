@@ -19,7 +19,7 @@ from siteswitch.protocol.operations import MAX_WAIT_S, Moment
 Role = Literal["keeper", "scribe", "auditor", "controller", "relay"]
 BodyStore = Literal["content", "blobs"]
 Hooked = Literal["switch", "rehearse", "failover", "rejoin", "reconcile", "resolve", "audit", "abort"]
-Address = Annotated[str, Meta(pattern=r"^[^\s/@]+:\d{1,5}$", description='"HOST:PORT"')]
+Address = Annotated[str, Meta(pattern=r"^[^\s/@,;]+:\d{1,5}$", description='"HOST:PORT"')]
 RowsUrl = Annotated[
     str,
     Meta(

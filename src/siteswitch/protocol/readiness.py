@@ -16,20 +16,19 @@ from siteswitch.protocol import quorum
 from siteswitch.protocol.cases import Problem, Writes
 from siteswitch.protocol.journal import State, Store
 from siteswitch.protocol.messages.readiness import Process
+from siteswitch.protocol.rollout import CONFIGURATION, READDRESS, RESTART, SITES, fix_for, quoted
 from siteswitch.protocol.tips import Tips, decisive, in_doubt, remembering
 from siteswitch.protocol.trust import RolledBack, Trust, Verified
 from siteswitch.protocol.versions import Version
 
 Use = Literal["read", "write"]
-CONFIGURATION = "configuration"
-"""The `where` of the problems that end once every process has been restarted with the same file."""
 UNCHECKED = "It has not been checked"
 NO_SCRIBE_S = 2.0
 
 _NO_LEASE_S = 4.0
 _EXPIRY_DAYS = 30
 _NAMED = 3
-_RESTART = "Give every machine the same file, and restart the processes one at a time."
+_MOVED = "If it has a new address, restart the controllers first: the one that looked has the old. Otherwise start it."
 _WITHOUT = {
     "keeper": "it cannot open an epoch",
     "scribe": "it cannot record writes",
@@ -113,8 +112,11 @@ def unchecked(where: str, why: str) -> Problem:
     return Problem(where, f"{UNCHECKED}: {why}.", "Run `check`.", "degraded")
 
 
-def of_nodes(site: str, roles: Mapping[str, str], silent: Mapping[str, str]) -> Iterator[Problem]:
-    """`roles` has each node of one place, and `silent` says why each node that does not answer does not."""
+def of_nodes(
+    site: str, roles: Mapping[str, str], silent: Mapping[str, str], moved: Collection[str] = ()
+) -> Iterator[Problem]:
+    """`roles` has each node of one place, and `silent` says why each node that does not answer does not. The file has
+    new addresses for the `moved` roles, which the controller that asks has yet to load."""
     for role, consequence in _WITHOUT.items():
         names = [name for name in roles if roles[name] == role]
         dead = sum(name in silent for name in names)
@@ -123,7 +125,8 @@ def of_nodes(site: str, roles: Mapping[str, str], silent: Mapping[str, str]) -> 
             yield Problem(site, f"{count}, so {consequence}.", f"Start its {role}s.", "blocker")
     for name, role in roles.items():
         if name in silent:
-            yield Problem(name, f"The {role} is silent: {silent[name]}.", "Start it, or correct its address.")
+            fix = _MOVED if role in moved else "Start it, or correct its address."
+            yield Problem(name, f"The {role} is silent: {silent[name]}.", fix)
 
 
 def of_keepers(names: Iterable[str], tips: Tips) -> Iterator[Problem]:
@@ -160,6 +163,9 @@ def of_journal(site: str, state: State | None, places: quorum.Places, tips: Tips
 
     if state is None or not tips:
         yield outage("No keeper answers with an epoch.", "Start the keepers and the first writer's scribe.")
+        return
+    if site not in state.sites:
+        yield outage(f"The journal's sites are {' and '.join(sorted(state.sites))}.", fix_for(quoted([SITES])))
         return
     if not decisive(places, tips):
         yield outage(*without_quorum(site, places, tips))
@@ -240,16 +246,16 @@ def of_processes(processes: Sequence[Process], reference: Process, silent: Colle
     found: dict[tuple[str, str, bool], list[str]] = defaultdict(list)
     for process in processes:
         words = ""
-        if process.not_loaded:
-            words = f"The file has changed ({process.not_loaded}) since it was loaded by"
+        if keys := process.not_loaded:
+            words = f"The file has changed ({keys}) since it was loaded by"
         elif keys := _differing(process.shared, reference.shared):
             words = f"What {reference.name} has loaded as {keys} differs from what is loaded by"
         if words:
-            found[words, _RESTART, False].append(process.name)
+            found[words, fix_for(keys), False].append(process.name)
         for node, address in process.unreachable.items():
             if node not in silent:
                 words = f"{node} is running, but not at {address}, the address that is loaded by"
-                found[words, "Correct that address, and restart them.", True].append(process.name)
+                found[words, READDRESS, True].append(process.name)
     for (words, fix, blocks), names in found.items():
         yield Problem(CONFIGURATION, f"{words} {_some(names)}.", fix, "blocker" if blocks else "warning")
     days = {each.name: each.days_left for each in processes if each.days_left is not None}
@@ -275,10 +281,10 @@ def of_file(file: Process, processes: Sequence[Process], nodes: Collection[str])
         if keys := _differing(process.shared, file.shared):
             found[keys].append(process.name)
     for keys, names in found.items():
-        yield Problem(CONFIGURATION, f"What {file.name} says of {keys} is not loaded by {_some(names)}.", _RESTART)
+        yield Problem(CONFIGURATION, f"What {file.name} says of {keys} is not loaded by {_some(names)}.", fix_for(keys))
     unused = [key for key, digest in file.local.items() if all(each.local.get(key) != digest for each in processes)]
     if unused and {each.name for each in processes}.issuperset(nodes):  # Otherwise a silent one may have.
-        yield Problem(CONFIGURATION, f"No process has loaded what {file.name} says of {_keys(unused)}.", _RESTART)
+        yield Problem(CONFIGURATION, f"No process has loaded what {file.name} says of {quoted(unused)}.", RESTART)
 
 
 def of_shapes(where: str, shapes: Mapping[str, Mapping[str, str]]) -> Iterator[Problem]:
@@ -293,11 +299,7 @@ def of_shapes(where: str, shapes: Mapping[str, Mapping[str, str]]) -> Iterator[P
 
 
 def _differing(one: Mapping[str, str], other: Mapping[str, str]) -> str:
-    return _keys(key for key in sorted({*one, *other}) if one.get(key) != other.get(key))
-
-
-def _keys(keys: Iterable[str]) -> str:
-    return ", ".join(f"`{key}`" for key in keys)
+    return quoted(key for key in sorted({*one, *other}) if one.get(key) != other.get(key))
 
 
 def _some(names: Sequence[str]) -> str:

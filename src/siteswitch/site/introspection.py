@@ -7,11 +7,13 @@ from importlib import metadata
 from cryptography import x509
 
 from siteswitch.config import Config, ConfigError, load
+from siteswitch.config.exposure import exposures
 from siteswitch.config.fingerprint import Digests, local_settings, nodes_key, shared_settings
 from siteswitch.network.calls import Network, Unreachable
 from siteswitch.network.rotation import in_use
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.messages.readiness import Describe, Process
+from siteswitch.protocol.rollout import SHARD_ORDER, UNLOADABLE, quoted
 from siteswitch.runtime.latest import Latest
 from siteswitch.runtime.tasks import Tasks, together
 from siteswitch.site import programs
@@ -41,6 +43,14 @@ def _days_left(chain: bytes, authorities: bytes) -> int | None:
     with contextlib.suppress(ValueError):
         return (min(*ends(chain), max(ends(authorities))) - datetime.now(UTC)).days
     return None
+
+
+def _reorders_shards(loaded: Config, edited: Config) -> bool:
+    def indexes(config: Config) -> dict[str, tuple[str, int]]:
+        return {shard.primary: (site, n) for site in config.sites for n, shard in enumerate(config.places[site].rows)}
+
+    before = indexes(loaded)
+    return loaded.sites == edited.sites and any(before.get(url, at) != at for url, at in indexes(edited).items())
 
 
 class Introspection:
@@ -102,9 +112,13 @@ class Introspection:
         try:
             if (stamp := ((found := path.stat()).st_mtime_ns, found.st_size)) != self._stamp:
                 self._stamp, edited = stamp, load(path)
+                if refusal := next(exposures(edited), None):
+                    raise ConfigError(refusal)
                 self._in_file = shared_settings(edited) | self._local_settings(edited)
+                if _reorders_shards(self._config, edited):
+                    self._in_file[SHARD_ORDER] = ""
         except (OSError, ConfigError):
             self._stamp = 0, 0
-            return "it no longer loads"
+            return UNLOADABLE
         now, then = self._in_file, self._shared | self.local
-        return ", ".join(f"`{key}`" for key in sorted({*now, *then}) if now.get(key) != then.get(key))
+        return quoted(key for key in sorted({*now, *then}) if now.get(key) != then.get(key))

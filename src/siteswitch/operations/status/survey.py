@@ -12,7 +12,7 @@ from functools import partial
 
 from siteswitch.auditor.probes import LONGEST_S, Prober
 from siteswitch.config import ConfigError
-from siteswitch.config.fingerprint import local_settings
+from siteswitch.config.fingerprint import local_settings, nodes_key
 from siteswitch.network.calls import Unreachable
 from siteswitch.operations.backups import lost_journal
 from siteswitch.protocol import readiness
@@ -168,6 +168,10 @@ class Survey:
     def _roles(self, place: str) -> dict[str, str]:
         return {name: role for role, nodes in self._site.config.places[place].nodes().items() for name in nodes}
 
+    def _moved(self, place: str) -> list[str]:
+        changes = next((process.not_loaded for process in self.processes() if process.name == self._name), "")
+        return [role for role in self._site.config.places[place].nodes() if f"`{nodes_key(place, role)}`" in changes]
+
     def _judge(self, of: str, answers: Answers | None) -> Verdict:
         state = self._state()
         peer = self._site.config.peer_of(of)
@@ -182,7 +186,7 @@ class Survey:
             return
         yield from readiness.of_journal(of, self._state(), journal.places, journal.tips)
         for place in (of, *(config.places.keys() - config.sites)):
-            yield from readiness.of_nodes(place if place == of else "", self._roles(place), silent)
+            yield from readiness.of_nodes(place if place == of else "", self._roles(place), silent, self._moved(place))
             yield from readiness.of_keepers(journal.places[place], journal.tips)
             yield from self.of_processes([process for process in self.processes() if process.place == place])
         yield from readiness.of_unprotected(self.unprotected_tables())

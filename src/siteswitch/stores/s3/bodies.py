@@ -30,6 +30,7 @@ from siteswitch.stores.ownership import Ownership
 from siteswitch.stores.s3 import checks as s3_checks
 from siteswitch.stores.s3 import forks as s3_forks
 from siteswitch.stores.s3 import listing as s3_listing
+from siteswitch.stores.s3.size_limit import PART_BYTES, SizeLimit
 from siteswitch.stores.s3.small import SmallObjects
 from siteswitch.stores.s3.throttling import patiently
 from siteswitch.stores.stamps import Listed, Sightings, stamp_of
@@ -44,7 +45,6 @@ _TRIALS = f"{_BEACON}-trial/"
 _ABANDONED_S = 120.0
 _TRIAL_BYTES = 4096
 """Garage keeps a smaller object with its metadata, which may be on another disk."""
-_PART_BYTES = 8 << 20
 _PARTS_AT_ONCE = 4
 _READS_AT_ONCE = 256
 _LARGE_READS_AT_ONCE = 8
@@ -98,6 +98,7 @@ class S3Bodies:
         self._exact = ExactBucket(config, config.bucket)
         self._large_digests = asyncio.Semaphore(_LARGE_READS_AT_ONCE)
         self._small = SmallObjects(config)
+        self._size_limit = SizeLimit(config, f"{s3_checks.RESERVED}-absent")
         self.sightings = Sightings()
         self._authority = Authority(config.ca_file)
         self._opened: tuple[str | None, Endpoints[S3Store]] | None = None
@@ -162,7 +163,7 @@ class S3Bodies:
         await self._call(lambda store: obstore.delete_async(store, stored))
 
     async def problems(self) -> list[Problem]:
-        return await s3_checks.problems(self._config)
+        return await s3_checks.problems(self._config, self._size_limit)
 
     async def try_write(self, name: str) -> None:
         """The object is new each time, since a bucket that has reached its quota may still let one be replaced."""
@@ -291,7 +292,7 @@ class S3Bodies:
     async def _write(self, name: str, payload: Payload) -> str | None:
         """Returns its ETag. In Garage an upload displaces an earlier one of its name just before it ends. If it then
         breaks off, or is cancelled, neither is left."""
-        in_parts = payload.size > _PART_BYTES
+        in_parts = payload.size > PART_BYTES
 
         async def write(store: S3Store) -> str | None:
             if in_parts and len(self._config.endpoints) == 1:  # One of its many requests may fail, with no other node.
@@ -303,7 +304,7 @@ class S3Bodies:
             source = payload.chunks() if in_parts else payload.read()
             try:
                 result = await obstore.put_async(
-                    store, name, source, use_multipart=in_parts, chunk_size=_PART_BYTES, max_concurrency=_PARTS_AT_ONCE
+                    store, name, source, use_multipart=in_parts, chunk_size=PART_BYTES, max_concurrency=_PARTS_AT_ONCE
                 )
             except _errors() as error:
                 # The library may keep its error until it is next called, and the traceback would keep the body.

@@ -1,6 +1,7 @@
 """What is wrong with a bucket, or with one of the endpoints that lead to it."""
 
 import asyncio
+import itertools
 from collections.abc import Iterator
 from functools import partial
 from urllib.parse import quote
@@ -14,6 +15,7 @@ from siteswitch.protocol.cases import Problem
 from siteswitch.stores.object_names import PREFIX
 from siteswitch.stores.s3.resolver import Resolver
 from siteswitch.stores.s3.signing import error_code, signed, tls_for
+from siteswitch.stores.s3.size_limit import PART_BYTES, SizeLimit
 
 RESERVED = "beacon-v1"
 """Names that begin with this are the harness's own, and hold no key's body."""
@@ -25,17 +27,17 @@ _NO_SUCH_FEATURE = (405, 501)
 _START_IT = "Start the store, create the bucket, and let the key use it. A private authority needs `ca_file`."
 
 
-async def problems(config: BlobsConfig) -> list[Problem]:
+async def problems(config: BlobsConfig, limit: SizeLimit) -> list[Problem]:
     connector = aiohttp.TCPConnector(ssl=tls_for(config), resolver=Resolver())
     async with aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout(_ANSWER_S)) as session:
-        return await _Bucket(config, session).problems()
+        return await _Bucket(config, session).problems(limit)
 
 
 class _Bucket:
     def __init__(self, config: BlobsConfig, session: aiohttp.ClientSession) -> None:
         self._config, self._session = config, session
 
-    async def problems(self) -> list[Problem]:
+    async def problems(self, limit: SizeLimit) -> list[Problem]:
         where, endpoints = f"bucket {self._config.bucket}", self._config.endpoints
         answers = await asyncio.gather(*(self._get(endpoint, f"/{RESERVED}-absent") for endpoint in endpoints))
         found, working = [], []
@@ -49,6 +51,11 @@ class _Bucket:
             else:
                 problem = f"The node {endpoint} does not serve the bucket: {_failure(status, text)}"
                 found.append(Problem(where, problem, _START_IT))
+        refusals = await asyncio.gather(*(limit.refuses(self._session, endpoint) for endpoint in working))
+        for endpoint in itertools.compress(working, refusals):
+            problem = f"{endpoint} refuses a request of {PART_BYTES >> 20} MiB, so it cannot store a large file."
+            fix = "Raise the limit of the proxy before it, such as nginx's `client_max_body_size`."
+            found.append(Problem(where, problem, fix, "blocker"))
         if working:
             get = partial(self._get, working[0])
             versioning, lifecycle = await asyncio.gather(get("?versioning="), get("?lifecycle="))
