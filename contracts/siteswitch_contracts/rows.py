@@ -4,7 +4,7 @@ import pytest
 
 from siteswitch.protocol.findings import End
 from siteswitch.protocol.journal import LANES, UNCONFIRMED, Intent, Loss
-from siteswitch.protocol.keys import Body, Condition, Head, Link, Result, Revision, Verdict, Write
+from siteswitch.protocol.keys import BARRED, Body, Condition, Head, Link, Result, Revision, Verdict, Write
 from siteswitch.protocol.requests import replaying
 from siteswitch.protocol.trust import RolledBack, Verified
 from siteswitch.protocol.versions import pack
@@ -125,6 +125,21 @@ async def test_settling_blocks_a_late_commit(writer):
     await commit(writer, revision(A, 1))
     assert await writer.settle([v(1), v(2)]) == await writer.settle([v(1), v(2)]) == {v(1)}
     assert (await commit(writer, revision(A, 2))).result == Result.FENCED
+
+
+async def test_a_request_is_barred_only_if_no_try_of_it_has_committed_or_is_lost(writer):
+    async def bar(key, request):
+        return await commit(writer, revision(key, 99), Condition(one_of=()), request, BARRED)
+
+    await commit(writer, revision(A, 1), request=b"committed")
+    await writer.strand([loss(B, 2, b"lost")])
+    assert await bar(A, b"committed") == Verdict(Result.DUPLICATE, v(1))
+    assert (await bar(B, b"lost")).result == Result.CONDITION_FAILED
+    assert await bar(C, b"late") == await bar(C, b"late") == Verdict(Result.DUPLICATE, BARRED)
+    assert await commit(writer, revision(C, 3), request=b"late") == Verdict(Result.DUPLICATE, BARRED)
+    assert await writer.requests(b"", 10) == [(b"committed", v(1), v(1)), (b"late", BARRED, BARRED)]
+    await writer.apply([Intent(A, BARRED, request=b"committed")])
+    assert await bar(A, b"committed") == Verdict(Result.DUPLICATE, v(1))
 
 
 async def test_a_request_commits_once_and_is_answered_with_its_origin(writer):

@@ -343,7 +343,6 @@ async def held(gate, work):
     return task
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/refused-copy-takes-effect.md")
 async def test_a_copy_whose_resend_another_gateway_refused_has_no_effect(app, media, monkeypatch):
     """The first try is at a gateway in this process. A busy site may refuse it, so there are several rounds."""
     config, store, gates = load_config(app.path_of("east")), Operations._store, []
@@ -456,15 +455,15 @@ async def test_a_put_is_dated_no_earlier_than_a_file_from_a_fast_clock(app, medi
     assert media.read("ahead") == b"later"
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/racing-puts-turn-the-date-back.md")
 async def test_a_put_is_dated_no_earlier_than_one_from_a_fast_clock_that_commits_beside_it(app, media, monkeypatch):
     """Both look at the key before either commits. A busy site may have one try again, so there are several rounds."""
-    look, gates = writes.expect_no_later_date, []
+    look, gates = writes.Writer._dated, []
 
     async def look_and_wait(*arguments):
-        await look(*arguments)
+        put = await look(*arguments)
         if gates:
             await gates.pop().wait()
+        return put
 
     async def put(opened, name, ahead_s):
         async def attempt():
@@ -486,7 +485,7 @@ async def test_a_put_is_dated_no_earlier_than_one_from_a_fast_clock_that_commits
                 dates.append((await asyncio.to_thread(media.head_object, name))["LastModified"])
         return dates
 
-    monkeypatch.setattr(writes, "expect_no_later_date", look_and_wait)
+    monkeypatch.setattr(writes.Writer, "_dated", look_and_wait)
     for n in range(10):
         first, second = await dates_served(f"skewed-{n}")
         if second < first:

@@ -10,7 +10,14 @@ import pytest
 MODELS = Path(__file__).parents[2] / "model"
 SOUND = [("epochs",), ("epochs", "WIPE"), ("epochs", "ALONE"), ("epochs", "SNAPSHOT"), ("leases",), ("takeover",)]
 SOUND += [("carried",), ("carried", "KEYED=0")]
+SOUND += [("bars",)]
 BROKEN = [
+    ("bars", "BAR_IGNORED"),
+    ("bars", "COMMIT_IGNORED"),
+    ("bars", "UPHELD_FIRST"),
+    ("bars", "NOT_UPHELD"),
+    ("bars", "EPOCH_IGNORED"),
+    ("bars", "NO_SECOND_LOOK"),
     ("carried", "RESEND_ACKNOWLEDGED_EARLY"),
     ("carried", "ACKNOWLEDGED_BEFORE_ITS_PARCEL"),
     ("carried", "REFUSED_BEFORE_THAT_IS_SAFE"),

@@ -4,6 +4,7 @@ from contextlib import suppress
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from siteswitch.protocol.keys import Revision
 from siteswitch.protocol.originals import Original, original_of
@@ -44,6 +45,12 @@ def recorded(data: bytes | Original, digest: bytes) -> Description | None:
 def described(data: bytes | Original, digest: bytes) -> Description:
     """Clients take an ETag with a dash for that of an upload in parts, and so do not compare it with an MD5."""
     return recorded(data, digest) or Description(digest, f'"{digest[:16].hex()}-1"')
+
+
+def dated(revision: Revision, date: int) -> Revision:
+    """Of a file that came through the gateway."""
+    assert revision.body
+    return replace(revision, data=replace(described(revision.data, revision.body.digest), modified=date).data())
 
 
 def date_of(revision: Revision | None) -> int:

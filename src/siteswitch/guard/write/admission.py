@@ -6,6 +6,7 @@ import math
 import secrets
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from typing import NamedTuple
 
 from siteswitch.guard.errors import OutcomeUnknown, Unavailable, WrongSite
 from siteswitch.guard.lease import Lease
@@ -15,7 +16,7 @@ from siteswitch.protocol.journal import Carriage, Fate, Intent, is_held
 from siteswitch.protocol.keys import SLOWEST_BYTES_PER_S, Key
 from siteswitch.protocol.messages import Call, Reply
 from siteswitch.protocol.messages.parcels import Ship, as_one, bytes_in
-from siteswitch.protocol.messages.scribes import Carry, Confirm, Intend, Settle
+from siteswitch.protocol.messages.scribes import Admitted, Carry, Confirm, Intend, Settle
 from siteswitch.protocol.versions import Version, epoch_of
 from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import ANY_NUMBER, Batcher
@@ -36,6 +37,17 @@ _HOLD_S = 15.0
 _CONFIRMED_S = 10.0
 """Long enough for a site's only scribe to be restarted."""
 _AGAIN_S = 0.05
+
+
+class Numbered(NamedTuple):
+    """What the scribe has given an intent."""
+
+    version: Version
+    at: int
+
+
+def _numbered(reply: Admitted, intents: list[Intent]) -> list[Numbered]:
+    return [Numbered(version, reply.at) for version in range(reply.first, reply.first + len(intents))]
 
 
 class _Contended(Exception):
@@ -60,8 +72,8 @@ class Admission:
         self._telling: asyncio.Task[None] | None = None
         self._relaying = Breaker(1.0, 10.0)
 
-    async def intend(self, intent: Intent) -> Version | None:
-        """Returns the intent's version once it is safe. A carried put's comes at once, and `ship` waits instead.
+    async def intend(self, intent: Intent) -> Numbered | None:
+        """Returns once the intent is safe. A carried put's returns at once, and `ship` waits instead.
 
         None for a conditional delete that must wait for a put's outcome. See `follows_puts`.
         """
@@ -175,17 +187,17 @@ class Admission:
             self._tell_scribes(call)
         return [None] * len(fates)
 
-    async def _admit_puts(self, intents: list[Intent]) -> Sequence[Version]:
+    async def _admit_puts(self, intents: list[Intent]) -> Sequence[Numbered]:
         for reply in await self._through_relay(Intend(intents)):
             if reply.answer == "yes":
-                return range(reply.first, reply.first + len(intents))
+                return _numbered(reply, intents)
             if reply.answer == "elsewhere":  # The scribe is fencing, and must not be asked again by every guard.
                 raise self._redirect()
-        return await self.admit(intents)
+        return await self._admit(intents)
 
-    async def _admit_deletes(self, intents: list[Intent]) -> Sequence[Version | None]:
+    async def _admit_deletes(self, intents: list[Intent]) -> Sequence[Numbered | None]:
         try:
-            return await self.admit(intents) if intents else []
+            return await self._admit(intents) if intents else []
         except _Contended as contended:
             free = [not (follows_puts(intent) and intent.key in contended.keys) for intent in intents]
         versions = iter(await self._admit_deletes(list(itertools.compress(intents, free))))
@@ -211,6 +223,9 @@ class Admission:
             self._site.tasks.spawn(self._site.network.call(scribe, call, 1.0))
 
     async def admit(self, intents: list[Intent], call: Callable[..., Intend | Carry] = Intend) -> Sequence[Version]:
+        return [one.version for one in await self._admit(intents, call)]
+
+    async def _admit(self, intents: list[Intent], call: Callable[..., Intend | Carry] = Intend) -> Sequence[Numbered]:
         site, started = self._site, clock.now()
         patience_s = _NO_SCRIBE_S
         while clock.now() - started < patience_s:
@@ -225,7 +240,7 @@ class Admission:
                     if isinstance(error, Restarting):
                         patience_s = _HOLD_S
                 if answer == "yes":
-                    return range(reply.first, reply.first + len(intents))
+                    return _numbered(reply, intents)
                 if answer == "unknown" and intents and intents[0].deleted:
                     raise OutcomeUnknown("The journal did not confirm the delete. A failover may still apply it.")
                 if answer == "elsewhere":

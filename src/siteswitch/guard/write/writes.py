@@ -19,7 +19,7 @@ from siteswitch.guard.lease import Lease
 from siteswitch.guard.read.collected import expect_known
 from siteswitch.guard.read.lost import LOST, is_resend
 from siteswitch.guard.write.admission import Admission
-from siteswitch.guard.write.dates import Outdated, dated, expect_no_later_date
+from siteswitch.guard.write.bars import Bars, expect_no_bar
 from siteswitch.guard.write.evictions import Evictions
 from siteswitch.guard.write.parcels import Packer
 from siteswitch.guard.write.resends import complete_first_try, first_try_stands, is_repair, judge_lost_tries
@@ -29,6 +29,7 @@ from siteswitch.payload import Payload
 from siteswitch.protocol.early import is_early
 from siteswitch.protocol.journal import STORES, UNCONFIRMED, Carriage, Fate, Intent, State
 from siteswitch.protocol.keys import TRIAL, Condition, Head, Key, Link, Result, Verdict, Write, key_hash, no_head
+from siteswitch.protocol.objects import date_of, dated
 from siteswitch.protocol.versions import Version, epoch_of
 from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import Batcher
@@ -115,6 +116,7 @@ class Writer:
             Batcher(site.tasks, partial(self._commit, rows), at_once=3, size=100, apart_s=0.004, weigh=_row_bytes)
             for rows in site.stores.rows
         ]
+        self.bars = Bars(site, lease.holder, self._commits)
         self._looks = [Batcher(site.tasks, partial(_heads, rows), at_once=2) for rows in site.stores.rows]
         self._currents = [
             Batcher(site.tasks, partial(_current, site.stores, cell.index), at_once=2) for cell in site.stores.cells
@@ -166,7 +168,7 @@ class Writer:
 
     async def _attempt(self, write: Write, body: Payload | None, links: Sequence[Key], carry: bool) -> Receipt | None:
         """None if the database was fenced, a node froze or a put was in the way. The write may be tried again."""
-        write, key, deleted = dated(write), write.revision.key, write.revision.deleted
+        key, deleted = write.revision.key, write.revision.deleted
         intent = Intent(
             key, 0, deleted, write.revision.body, write.request, origin=write.origin, sealed_actor=write.sealed_actor
         )
@@ -188,9 +190,11 @@ class Writer:
         began = clock.now()
         if carriage := await self.packer.wish(write, self._holder.state) if carry else Carriage.BARE:
             intent = replace(intent, carriage=carriage)
-        if (version := await self.admission.intend(intent)) is None:
+        if (numbered := await self.admission.intend(intent)) is None:
             return None
+        version = numbered.version
         try:
+            write = await self._dated(write, numbered.at) if write.dated and intent.body else write
             pinned, carriage = await self._ship(write, version, body, links) if carriage else (write, carriage)
             began = _time("intent", began)
             state = await self._state_at(version) if write.request or write.condition else None
@@ -203,8 +207,6 @@ class Writer:
             raise
         except Exception as error:
             await self._refuse(version, intent)
-            if isinstance(error, Outdated):
-                return await self._attempt(dated(sent, error.date), body, links, carry)
             if isinstance(error, NodeSilent):
                 return None  # Under a new version, the body has a name that the frozen node cannot touch.
             if isinstance(error, StoreError):
@@ -227,6 +229,7 @@ class Writer:
             carried = carriage >= Carriage.CARRIED
             return Receipt(version, verdict.result == Result.CREATED, carried, not carried, carriage == Carriage.SENT)
         await self._refuse(version, intent)
+        expect_no_bar(verdict)
         if verdict.result == Result.DUPLICATE:
             if again := await self._complete(write, body):
                 return await self._attempt(again, body, links, carry)
@@ -240,6 +243,14 @@ class Writer:
         if verdict.result != Result.FENCED:
             raise _refusal(verdict.result)
         return None
+
+    async def _dated(self, put: Write, at: int) -> Write:
+        """A file's date never goes back, or a client that holds the bytes which a put replaced would keep them.
+
+        Puts that race are dated by one clock, in the order of their versions. Only what the key had before they were
+        admitted can be dated later, by an earlier scribe or an adopted bucket, and each of them sees that.
+        """
+        return replace(put, revision=dated(put.revision, max(at, date_of(await self._stores.newest(put.revision.key)))))
 
     async def _ship(
         self, put: Write, version: Version, body: Payload | None, links: Sequence[Key]
@@ -306,6 +317,7 @@ class Writer:
                 await self._expect_not_lost(write, await self._currents[cell.index].submit(write.revision.key))
         except StoreError as error:
             raise _refusal(Result.FENCED) from error
+        expect_no_bar(verdict)
         expect_no_unseen_try(write, verdict, state)
         if verdict.result in _REFUSALS:
             raise _refusal(verdict.result)
@@ -336,8 +348,6 @@ class Writer:
                 with limiter.live(body.size), self.admission.storing(version, body.size):
                     async with contextlib.nullcontext() if write.origin else limiter.congestion.turn(body.size):
                         await cell.bodies[revision.body.store].put((revision.key, version), body)
-            if write.dated:
-                await expect_no_later_date(self._stores, revision)
             if links:
                 revision = replace(revision, links=await self._pin(links, [await look for look in looks]))
         finally:

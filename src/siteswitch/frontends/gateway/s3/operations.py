@@ -4,9 +4,9 @@ import asyncio
 import hashlib
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
-from contextlib import nullcontext, suppress
+from contextlib import asynccontextmanager, nullcontext, suppress
 from functools import partial
-from typing import Any, TypeVar
+from typing import Any, Literal, TypeVar
 from urllib.parse import quote, unquote
 from weakref import WeakValueDictionary
 
@@ -36,6 +36,8 @@ _ONE_WRITE_BYTES = 64 << 10
 _DELETES_AT_ONCE = 100
 _TRIES = 10
 _OUTRUN = "The file was replaced each time that it had been read. Try again."
+_FINAL = (404, 412)
+"""Refusals that rest on what the files were just then."""
 _SILENT_S = 5.0
 _SWEEP_S = 60.0
 
@@ -95,7 +97,8 @@ class Operations:
         payload, description = await _gather(body.pieces(), lambda: f'"{body.md5.hexdigest()}"', stored, body.checksums)
         once = tries.idempotency_key(call, payload.digest.hex())
         store = partial(self._store, call.key, payload, description, once, tries.is_first(call))
-        await self._while_it_matches(call, condition, store)
+        async with self._refusing_for_good(call, "put", call.key, once):
+            await self._while_it_matches(call, condition, store)
         return web.Response(headers={"ETag": description.etag, **body.checksums})
 
     async def _copy(self, call: Call) -> Fields:
@@ -103,20 +106,30 @@ class Operations:
         if f"{headers.OF_THE_SOURCE}range" in call.headers:
             raise Error(400, "InvalidArgument", "Only a part of an upload can be copied from a range.")
         once = tries.idempotency_key(call, call.headers["x-amz-copy-source"])
-        description: Description | None
-        async with self._copies.setdefault(once, asyncio.Lock()) if once else nullcontext():
-            resent = None if tries.is_first(call) else once
+        turn = self._copies.setdefault(once, asyncio.Lock()) if once else nullcontext()
+        async with turn, self._refusing_for_good(call, "put", call.key, once):
+            resent, read = None if tries.is_first(call) else once, None
             try:
-                version, description = await self._copy_newest(call, once)
+                version, read = await self._copy_newest(call, once)
             except (Error, Refused):
                 if not (resent and (version := await self._guard.earlier_put(*call.key, resent))):
                     raise
-            if resent:
-                description = await self._files.description_at(call.key, version)
-        if not description:
+        if not (description := await self._files.description_at(call.key, version) or (None if resent else read)):
             return {}
         sums = checksums.as_fields(description.checksums)
         return {"ETag": description.etag, "LastModified": timestamp(description.modified), **sums}
+
+    @asynccontextmanager
+    async def _refusing_for_good(
+        self, call: Call, action: Literal["put", "delete"], key: Key, once: str | None
+    ) -> AsyncIterator[None]:
+        """No SDK sends a call again after these answers, so its earlier tries must not take effect either."""
+        try:
+            yield
+        except FAILURES as error:
+            if once and not tries.is_first(call) and Error.of(error).status in _FINAL:
+                await self._guard.bar(action, *key, once)
+            raise
 
     async def _copy_newest(self, call: Call, once: str | None) -> tuple[Version, Description]:
         for _ in range(_TRIES):
@@ -202,7 +215,8 @@ class Operations:
         raise Overtaken(_OUTRUN)
 
     async def delete(self, call: Call, body: Intake) -> web.StreamResponse:
-        await self._while_it_matches(call, await self._condition(call), partial(self._delete, call, call.key))
+        async with self._refusing_for_good(call, "delete", call.key, tries.idempotency_key(call)):
+            await self._while_it_matches(call, await self._condition(call), partial(self._delete, call, call.key))
         return web.Response(status=204)
 
     async def _delete(self, call: Call, key: Key, condition: Condition | None = None) -> None:
@@ -291,8 +305,12 @@ class Operations:
             try:
                 async with self._uploads.to_end(name, call.key, etag) as upload:
                     description = await join(upload)
-            except (Error, Refused):
-                if self._uploads.is_untried(name) or not (version := await self._guard.earlier_put(*call.key, once)):
+            except (Error, Refused) as error:
+                if self._uploads.is_untried(name):
+                    raise
+                if not (version := await self._guard.earlier_put(*call.key, once)):
+                    if Error.of(error).code == "NoSuchUpload":  # Another gateway may be completing it.
+                        await self._guard.bar("put", *call.key, once)
                     raise
                 description = await self._files.description_at(call.key, version)
             sums = checksums.as_fields(description.checksums if description else {})
