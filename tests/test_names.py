@@ -18,6 +18,7 @@ from siteswitch.runtime import names
 from siteswitch.stores.adopted_bucket import ExactBucket
 from siteswitch.stores.cassandra.bodies import CassandraBodies
 from siteswitch.stores.postgres.database import Database
+from siteswitch.stores.s3.bodies import S3Bodies
 from siteswitch.stores.valkey.cache import ValkeyCache
 
 LOST, PATIENCE_S = "lost.test", 30
@@ -85,6 +86,27 @@ async def test_a_node_is_reached_by_name_while_a_lost_sites_name_hangs(servers, 
         servers.ended.set()
         await network.close()
         await asyncio.gather(*hanging, return_exceptions=True)
+
+
+async def test_only_a_few_requests_go_to_a_bucket_whose_name_hangs(servers):
+    """Its library would take a thread for each, and leave none for the other site's bucket."""
+    sent, bucket = [], S3Bodies(BLOBS)
+
+    async def send(store):
+        sent.append(store)
+        await asyncio.sleep(0)
+
+    async with asyncio.timeout(PATIENCE_S):
+        while not names.is_silent(LOST):
+            await asyncio.sleep(0.05)
+    ends = await asyncio.gather(*(bucket._nodes.call(send) for _ in range(300)), return_exceptions=True)
+    assert len(sent) == 16
+    assert {str(end) for end in ends if end} == {f"bucket b: no name server answers for {LOST}"}
+    servers.silent, servers.records[LOST] = set(), "127.0.0.1"
+    servers.ended.set()
+    async with asyncio.timeout(PATIENCE_S):
+        while names.is_silent(LOST):
+            await asyncio.sleep(0.05)
 
 
 async def test_a_name_keeps_its_address_while_its_server_is_silent(servers):

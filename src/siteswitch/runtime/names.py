@@ -7,6 +7,7 @@ at a time, which all its callers share. While its name server is silent, a name 
 
 import asyncio
 import contextlib
+import functools
 import ipaddress
 import os
 import socket
@@ -21,6 +22,7 @@ P = TypeVar("P", bound=asyncio.BaseProtocol)
 
 _PATIENCE_S = 0.1
 """A look-up that has taken this long is waited for only by those who know no address."""
+_SILENT_S = 1.0
 
 
 class _Name:
@@ -29,6 +31,7 @@ class _Name:
     def __init__(self, host: str) -> None:
         self._host, self._lock = host, threading.Lock()
         self._known: list[str] = []
+        self._silent = False
         self._looking: tuple[float, Future[list[str] | OSError]] | None = None
 
     async def addresses(self) -> list[str]:
@@ -41,6 +44,11 @@ class _Name:
             return found
         finally:
             ending.cancel()
+
+    def is_silent(self) -> bool:
+        if not self._looking or time.monotonic() - self._looking[0] > _SILENT_S:
+            self._silent |= time.monotonic() - self._begin()[0] > _SILENT_S
+        return self._silent
 
     def _begin(self) -> tuple[float, Future[list[str] | OSError]]:
         with self._lock:
@@ -56,10 +64,10 @@ class _Name:
             found = socket.getaddrinfo(self._host, None, socket.AF_UNSPEC, socket.SOCK_STREAM)
         except (OSError, UnicodeError) as error:
             if getattr(error, "errno", None) == socket.EAI_NONAME:
-                self._known = []
+                self._known, self._silent = [], False
             looking.set_result(error if isinstance(error, OSError) else OSError(socket.EAI_NONAME, str(error)))
         else:
-            self._known = list(dict.fromkeys(str(entry[4][0]) for entry in found))
+            self._known, self._silent = list(dict.fromkeys(str(entry[4][0]) for entry in found)), False
             looking.set_result(self._known)
 
 
@@ -67,12 +75,26 @@ _names: dict[str, _Name] = {}
 os.register_at_fork(after_in_child=_names.clear)  # A child lacks the threads, so their look-ups would never end.
 
 
-async def addresses_of(host: str) -> list[str]:
-    """Its IP addresses, the preferred one first. Raises `OSError`."""
+@functools.cache
+def _is_address(host: str) -> bool:
     with contextlib.suppress(ValueError):
         ipaddress.ip_address(host)
-        return [host]
-    return await _names.setdefault(host, _Name(host)).addresses()
+        return True
+    return False
+
+
+def _name(host: str) -> _Name:
+    return _names.get(host) or _names.setdefault(host, _Name(host))
+
+
+async def addresses_of(host: str) -> list[str]:
+    """Its IP addresses, the preferred one first. Raises `OSError`."""
+    return [host] if _is_address(host) else await _name(host).addresses()
+
+
+def is_silent(host: str) -> bool:
+    """Whether its name server has stopped answering. Asking keeps that current, and never waits."""
+    return not _is_address(host) and _name(host).is_silent()
 
 
 async def dial(protocol: Callable[[], P], host: str, port: int, **options: Any) -> tuple[asyncio.Transport, P]:

@@ -65,8 +65,15 @@ class _Repeats:
 class Endpoints(Generic[Client]):
     """Spreads requests over a few of the nodes, and gets around one that is dead or frozen."""
 
-    def __init__(self, store: str, clients: Iterable[Client], errors: tuple[type[Exception], ...]) -> None:
-        self._store = store
+    def __init__(
+        self,
+        store: str,
+        clients: Iterable[Client],
+        errors: tuple[type[Exception], ...],
+        turn: Callable[[Client], contextlib.AbstractContextManager[object]] = contextlib.nullcontext,
+    ) -> None:
+        """Each request runs in a `turn` of its node's, which may refuse it with one of the `errors`."""
+        self._store, self._turn = store, turn
         shuffled = random.sample(listed := list(clients), len(listed))
         self._nodes = [_Node(client, number // _GROUP) for number, client in enumerate(shuffled)]
         self._errors = errors
@@ -94,11 +101,15 @@ class Endpoints(Generic[Client]):
             return await self._race(request, sending_seconds, first)
         try:  # With no other node to turn to, a task for the request would only cost time.
             async with asyncio.timeout(DEADLINE_SECONDS + sending_seconds):
-                return await request(self._nodes[0].client)
+                return await self._ask(self._nodes[0], request)
         except TimeoutError as error:
             raise failed(self._store, TimeoutError("no answer")) from error
         except self._errors as error:
             raise failed(self._store, error) from error
+
+    async def _ask(self, node: _Node[Client], request: Callable[[Client], Awaitable[Answer]]) -> Answer:
+        with self._turn(node.client):
+            return await request(node.client)
 
     async def _race(
         self, request: Callable[[Client], Awaitable[Answer]], sending_seconds: float, first: Client | None
@@ -114,7 +125,7 @@ class Endpoints(Generic[Client]):
             while (tries or (untried and next_is_due)) and now < deadline:
                 if untried and next_is_due:
                     node, started = untried.pop(), now
-                    tries[asyncio.ensure_future(request(node.client))] = node
+                    tries[asyncio.ensure_future(self._ask(node, request))] = node
                 done, _ = await asyncio.wait(tries, timeout=SILENCE_SECONDS / 2, return_when=asyncio.FIRST_COMPLETED)
                 now = loop.time()
                 for task in done:
@@ -199,7 +210,7 @@ class Endpoints(Generic[Client]):
             del sending  # Its failure refers to this frame, and the cycle would keep the body's temporary file.
 
     async def _noting(self, node: _Node[Client], request: Callable[[Client], Awaitable[Answer]]) -> Answer:
-        answer = await request(node.client)
+        answer = await self._ask(node, request)
         node.answered_at = asyncio.get_running_loop().time()
         node.breaker.succeeded()
         return answer

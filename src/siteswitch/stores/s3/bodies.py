@@ -30,6 +30,7 @@ from siteswitch.stores.ownership import Ownership
 from siteswitch.stores.s3 import checks as s3_checks
 from siteswitch.stores.s3 import forks as s3_forks
 from siteswitch.stores.s3 import listing as s3_listing
+from siteswitch.stores.s3.resolver import Ration
 from siteswitch.stores.s3.size_limit import PART_BYTES, SizeLimit
 from siteswitch.stores.s3.small import SmallObjects
 from siteswitch.stores.s3.throttling import patiently
@@ -115,7 +116,9 @@ class S3Bodies:
 
     def _open(self, authority: str | None) -> Endpoints[S3Store]:
         s3_forks.make_usable()
-        return Endpoints(self._name, (self._client(url, authority) for url in self._config.endpoints), _errors())
+        nodes = [(self._client(url, authority), Ration(url)) for url in self._config.endpoints]
+        rations = {id(client): ration for client, ration in nodes}
+        return Endpoints(self._name, (client for client, _ in nodes), _errors(), lambda one: rations[id(one)].turn())
 
     def _client(self, endpoint: str, authority: str | None) -> S3Store:
         trusted: obstore.store.ClientConfig = {"root_certificate": authority} if authority else {}

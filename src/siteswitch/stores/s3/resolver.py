@@ -1,13 +1,38 @@
-"""Has aiohttp look names up as the rest of the harness does. See `runtime/names.py`."""
+"""Keeps a name that hangs from holding up the S3 clients' other names. See `runtime/names.py`."""
 
 import socket
+from collections.abc import Iterator
+from contextlib import contextmanager
+from urllib.parse import urlsplit
 
 from aiohttp.abc import AbstractResolver, ResolveResult
 
-from siteswitch.runtime.names import addresses_of
+from siteswitch.runtime.names import addresses_of, is_silent
+
+_MOST_WHILE_SILENT = 16
+
+
+class Ration:
+    """For obstore, which looks a name up for each new connection, on 512 threads that all buckets share. While a name
+    hangs, only a few requests go to its endpoint. Those may still find a connection that is open."""
+
+    def __init__(self, endpoint: str) -> None:
+        self._host, self._taken = urlsplit(endpoint).hostname or "", 0
+
+    @contextmanager
+    def turn(self) -> Iterator[None]:
+        if (silent := is_silent(self._host)) and self._taken >= _MOST_WHILE_SILENT:
+            raise ConnectionError(f"no name server answers for {self._host}")
+        self._taken += silent
+        try:
+            yield
+        finally:
+            self._taken -= silent
 
 
 class Resolver(AbstractResolver):
+    """For aiohttp."""
+
     async def resolve(self, host: str, port: int = 0, family: int = socket.AF_UNSPEC) -> list[ResolveResult]:
         return [
             ResolveResult(
