@@ -37,4 +37,4 @@ Beside other work, one run took the load average to 118, and we stopped it. The 
 ## The tests' defaults
 
 Carried puts were off by the name of a test's folder, and the repair at once was off everywhere. Both are now on unless a module is marked `bare` or `unrepaired`.
-We did not unmark a module merely because it passes at the defaults, since a test of a loss passes vacuously when nothing is lost. Those with no stall, cut or failover were unmarked, and the rest say what they need.
+We did not unmark a module merely because it passes at the defaults, since a test of a loss passes vacuously when nothing is lost. Only modules whose labs meet no stall or cut were left unmarked, and the rest say what they need.

@@ -1,12 +1,14 @@
 # The bugs
 
-Each page says who found one bug, how it showed, its cause, its fix and its test. They are listed by the folder of that test.
+Each page says who found one bug, how it showed, its cause, its fix and its test. It is listed by that test's folder.
 `python journal/bugs/index.py` writes this page.
 
 ## tests
 
+- [A program printed "Future exception was never retrieved" as it ended](complaint-at-exit.md)
 - [The harness's own calls filled a thin link](idle-calls-fill-a-thin-link.md)
 - [A write that was set aside from its row forgot its idempotency key](loss-forgot-its-idempotency-key.md)
+- [A lost site's host names stalled the failover](lost-sites-names-stall-the-failover.md)
 - [Taking an authority out did not end the connections under it](stolen-certificate-keeps-connections.md)
 - [A stray cancellation ended a background loop for good](stray-cancellation-ends-a-loop.md)
 - [A killed guard's will was sometimes not carried out](ticket-voids-a-will.md)
@@ -28,6 +30,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [K157: one advisory lock stopped every write](advisory-lock-stopped-every-write.md)
 - [K154: any user turned the fence off with one SET](any-user-turned-the-fence-off.md)
 - [K162: an append-only table stopped the standby](append-only-table-stopped-the-standby.md)
+- [An application remembered a user whom the other site had deleted](application-remembered-a-deleted-user.md)
 - [An async view's other tasks went on after it was rolled back](async-task-outlives-rollback.md)
 - [An async view deleted a file though its rows were rolled back](async-view-escapes-its-transaction.md)
 - [`audit` passed while an adopted table differed](audit-skips-adopted-tables.md)
@@ -65,6 +68,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [The Django drill's `adopt` failed now and then](django-drill-failed-now-and-then.md)
 - [Two faults of the fixes to Django's storage](django-file-fixes-regressed.md)
 - [A Django file stayed when its request was rolled back](django-file-outlives-rollback.md)
+- [Django guessed from a statement's text whether it wrote](django-guessed-what-writes.md)
 - [Django ran a delete long after its client had given up](django-ran-abandoned-requests.md)
 - [A row named the file that its transaction had replaced](django-row-names-replaced-file.md)
 - [A `DELETE` that matched nothing in a `DO` block did not wait](do-block-delete-did-not-wait.md)
@@ -170,7 +174,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A Django POST whose database died got 500](post-gets-500-in-an-outage.md)
 - [An expired presigned URL worked with its signature in a header](presigned-signature-in-a-header.md)
 - [Probes passed over an old cache that refused to be emptied](probes-pass-over-a-cache-that-refuses-the-flush.md)
-- [Two puts that race can turn a file's date back](racing-puts-turn-the-date-back.md)
+- [Two puts that raced could turn a file's date back](racing-puts-turn-the-date-back.md)
 - [A raw `COMMIT` returned, and nothing was committed](raw-commit-returned-without-committing.md)
 - [A transaction that ended READ ONLY was refused at its commit](read-only-after-a-deferred-trigger.md)
 - [After a stopped `adopt --remove`, `adopt` kept deleted rows at the standby](readoption-after-a-stopped-removal.md)
@@ -178,7 +182,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A view that reconnected got 201 without its first write](reconnect-commits-half.md)
 - [A request was sent to the standby before the writes had moved](redirect-before-the-writes-move.md)
 - [A refill forgot an unfinished replacement](refill-forgets-a-replacement.md)
-- [A copy takes effect after its resend was refused](refused-copy-takes-effect.md)
+- [A copy took effect after its resend was refused](refused-copy-takes-effect.md)
 - [A refused replacement's bytes stayed under their staged name](refused-replacement-stays-staged.md)
 - [`rejoin` brought back a replaced file](rejoin-revives-replaced-file.md)
 - [A rejoin brought back a row whose `DELETE` had matched nothing](rejoin-undoes-a-delete-that-matched-nothing.md)
@@ -232,10 +236,12 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A guard served its old copies between `adopt --remove` and the next `adopt`](stale-copies-after-a-removal.md)
 - [A put that waited for the store keeps its old date](stalled-put-keeps-its-date.md)
 - [The standby answered 404 for the file of a row that it served](standby-file-404.md)
+- [The standby granted locks that the writer's clients held](standby-granted-locks.md)
 - [K178: the standby handed out the writer's jobs](standby-grants-row-locks.md)
 - [K182: the standby ended every try of a data migration](standby-kills-a-migration.md)
 - [A migration that replaces a column was applied twice at the standby](standby-migration-runs-twice.md)
 - [`--keep stranded` wrote a row in the units from before a migration](stranded-row-in-old-units.md)
+- [A write through Django's cursor.stream was silently lost](streamed-write-was-lost.md)
 - [K167: a logical subscription wrote past the fence](subscription-wrote-past-the-fence.md)
 - [A planned switch cut off slow `on_commit` work](switch-cuts-off-on-commit-work.md)
 - [K160: a switch went to a site that lacked a policy](switch-dropped-row-security.md)
@@ -386,6 +392,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 
 ## tests/readiness
 
+- [`check` passed, or advised, what stops the site](check-advised-what-stops-the-site.md)
 - [K97: replacing the authority cut running processes off from their stores](k97-new-authority-stops-stores.md)
 - [Going on from a copy of the standby's backup gave the deployment a new id](one-backup-for-both-sites.md)
 - [A backup from between two returns to the same backups was believed](same-backups-draw-the-same-epoch.md)
@@ -412,6 +419,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [Resends and replays crossed the writes of a voided history](copies-crossed-a-voided-history.md)
 - [`status` listed a place whose keepers were still copying](copying-keepers-count-as-answering.md)
 - [A create-only put took a lost file's name](create-only-put-takes-a-lost-name.md)
+- [A delete got 412 for a key whose creation was lost](delete-if-it-exists-of-a-lost-key.md)
 - [A delete that named a lost key's older version succeeded](delete-names-a-lost-keys-older-version.md)
 - [After each site had gone on in turn, a delete stood at one site only](delete-stands-at-one-site.md)
 - [Deleted keys' bodies stayed after the writer's database was wiped](deleted-bodies-after-a-wipe.md)
@@ -420,6 +428,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A repair's write that never committed replaced a lost edit](doomed-write-replaced-a-lost-edit.md)
 - [A doubted row held up its acknowledged change](doubted-row-holds-up-its-change.md)
 - [A put that no site had held up the acknowledged writes beneath it](doubtful-put-holds-up-replays.md)
+- [A switch's drain dropped upheld deletes](drain-drops-upheld-deletes.md)
 - [A rehearsal's dry run held requests](dry-rehearsal-runs-hooks.md)
 - [Dry runs, a prompt and a rolling check that did not say what would happen](dry-runs-and-prompts-that-did-not-hold.md)
 - [Auditors left part of their duties to each other](duties-left-to-nobody.md)
@@ -448,6 +457,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [The simulator took a given-up write for one that was kept](given-up-write-counted-as-kept.md)
 - [A removal that could never commit deleted an acknowledged upload](guessed-removal-deleted-an-upload.md)
 - [A database without the sealing key served half a transaction](half-a-transaction-without-the-key.md)
+- [A failover's hooks took it past five minutes](hooks-outlast-a-failover.md)
 - [An incomplete failover let a failed delete remove an acknowledged put](incomplete-failover-deletes-an-early-put.md)
 - [An incomplete failover dropped puts whose parcels it held](incomplete-failover-drops-parcels.md)
 - [Jobs stayed stopped after an abort, or restarted during a switch](jobs-out-of-step-with-their-switch.md)
@@ -499,6 +509,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [K92: a failover whose controller restarted in a `before` hook never happened](k92-failover-dropped-in-before-hook.md)
 - [K93: a repeated failover exited 0, though the site took no write](k93-repeated-failover-says-done.md)
 - [A keeper that went back with its database was believed](keeper-and-database-go-back.md)
+- [The keys at risk left out pages that were copied long ago](keys-at-risk-omit-old-pages.md)
 - [The keys at risk left out the pages that list one](keys-at-risk-omit-pages.md)
 - [The check of a restarted database took minutes under load](l1-check-of-restarted-database-takes-minutes.md)
 - [A key read as absent after a failover to an abandoned site and back](l2-abandoned-site-uncovers-nothing.md)
@@ -508,6 +519,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A carried page of over 1 MiB hung a failover, and blocked every switch](large-carried-page-stops-every-move.md)
 - [One large transaction made a database's takeover last minutes](large-transaction-keeps-a-new-primary-out.md)
 - [A new deployment never took a write if its auditors started late](late-auditors-stop-a-new-deployment.md)
+- [A rejoin's late call stopped the new writer](late-call-rewinds-the-writer.md)
 - [A follower that woke late copied parts of later transactions](late-follower-splits-transactions.md)
 - [A write was listed twice on the old writer's late word](late-loss-from-the-old-writer.md)
 - [A put whose parcel was late said neither carried nor bare](late-parcel-is-unmarked.md)
@@ -528,14 +540,17 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A lost rollback was replayed over a whole file](lost-rollback-overwrote-a-whole-file.md)
 - [A restored writer never finished listing 110,000 lost rows](many-absent-rows-never-listed.md)
 - [After an upgrade from 0.3.0 in an emergency, no transaction committed](no-first-key-beside-a-fenced-site.md)
-- [A switch with a short pause stays at a site that cannot write](no-way-back-after-a-short-pause.md)
+- [A switch with a short pause stayed at a site that cannot write](no-way-back-after-a-short-pause.md)
 - [While a site wrote alone, `status` called no transaction at risk](nothing-at-risk-while-alone.md)
+- [`status` said that a failover to a dead site would lose nothing](nothing-at-risk-with-no-standby.md)
 - [A repair at the old site closed a failover's finding, and the stranded write was dropped](old-site-ends-the-failovers-findings.md)
+- [The old site's unfinished puts stopped the new writer](old-sites-puts-swamp-the-keepers.md)
 - [A failover to an old standby made conflicts of ordinary history](old-standby-invents-conflicts.md)
 - [An overruled choice left a page unavailable](overruled-choice-left-a-page-down.md)
 - [What a resend had overwritten was left out, or was a conflict for nothing](overwritten-write-misreported.md)
 - [After an incomplete failover, Django could not finish a file's delete](own-delete-taken-for-resend.md)
 - [A page saved after a failover was served without its lost file](page-lists-lost-file.md)
+- [A page was served while its file was lost](page-outlives-the-notice-of-its-file.md)
 - [A page was served while its file's newest write was lost](page-served-while-its-file-is-lost.md)
 - [A standby fetched the same parcels again and again](parcels-fetched-again-and-again.md)
 - [The reported pause left out part of a hold](pause-left-out-part-of-a-hold.md)
@@ -605,7 +620,9 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A delete that never committed let a page be served without its file](undecided-delete-excused-a-lost-file.md)
 - [The line of an interrupted rollback said that a later write had replaced it](unrecorded-rollback-ends-as-replaced.md)
 - [A failover applied a refused delete](untried-delete-refused-early.md)
+- [A voided failover's doubts came back as damage](voided-doubts-return-as-damage.md)
 - [Puts to a waiting shard stalled the other shards' writes](waiting-shard-stalls-the-others.md)
+- [An older switch undid the newest](waiting-switches-lose-their-order.md)
 - [A wiped writer and a site that had written alone waited for each other](wiped-writer-and-lone-site-wait-for-each-other.md)
 - [After a restore, `rejoin` dropped a stranded write for one that had never seen it](write-replaced-across-a-restore.md)
 
@@ -615,6 +632,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A cancelled listing broke an auditor's S3 client for good](cancelled-listing-poisons-the-client.md)
 - [Only the first address of a Cassandra host's name was tried](cassandra-first-address-only.md)
 - [`check` passed a cache node that could not be reset](check-passed-a-cache-that-denies-a-reset.md)
+- [`check` passed a cache that saves deleted bytes to disk](check-passed-a-cache-that-saves.md)
 - [`check` passed while a schema's upgrade kept failing](check-passes-a-failed-upgrade.md)
 - [A database that was rolled back with its memory could go unnoticed](database-rolled-back-with-its-memory.md)
 - [`check` did not name a dropped publication](dropped-publication-unnamed.md)

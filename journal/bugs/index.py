@@ -8,7 +8,7 @@ HERE = Path(__file__).parent
 ROOT = HERE.parents[1]
 HEAD = """# The bugs
 
-Each page says who found one bug, how it showed, its cause, its fix and its test. They are listed by the folder of that test.
+Each page says who found one bug, how it showed, its cause, its fix and its test. It is listed by that test's folder.
 `python journal/bugs/index.py` writes this page.
 """
 
