@@ -13,8 +13,9 @@ from msgspec.structs import replace
 
 from siteswitch.payload import Payload
 from siteswitch.protocol.keys import Body, Revision
+from siteswitch.protocol.originals import Original
 from siteswitch.site.wholeness import flaws
-from siteswitch.stores.adopted_bucket import ExactBucket, Rejected
+from siteswitch.stores.adopted_bucket import ExactBucket, Listed, Rejected
 from siteswitch.stores.base import Busy, Unreadable
 from siteswitch.stores.s3 import bodies as s3
 from siteswitch.stores.s3 import listing as s3_listing
@@ -171,7 +172,7 @@ async def test_the_applications_own_variables_change_no_request(
 
 
 @pytest.mark.parametrize("refusal", [(503, "SlowDown"), (503, "SlowDownRead"), (429, "")])
-@pytest.mark.parametrize("call", ["GET", "HEAD", "PUT", "DELETE", "adopted GET", "adopted PUT"])
+@pytest.mark.parametrize("call", ["GET", "HEAD", "PUT", "DELETE", "adopted GET", "adopted HEAD", "adopted PUT"])
 async def test_every_request_outlasts_each_way_of_throttling(config, unused_tcp_port, refusal, call):
     refusals, object_ = [refusal] * 4, (("media", "a"), 1)
 
@@ -188,9 +189,24 @@ async def test_every_request_outlasts_each_way_of_throttling(config, unused_tcp_
             "PUT": lambda: store.put(object_, Payload(b"a")),
             "DELETE": lambda: store.remove([object_]),
             "adopted GET": lambda: store._exact.read("a"),
+            "adopted HEAD": lambda: store._exact.describe("a"),
             "adopted PUT": lambda: store._exact.write("a", Payload(b"a"), {}),
         }[call]()
     assert not refusals
+
+
+@pytest.mark.parametrize("status", [400, 403, 404])
+@pytest.mark.parametrize("code", [None, "ExpiredToken", "NoSuchKey"])
+async def test_a_refused_head_is_not_taken_for_unchanged_headers(config, unused_tcp_port, status, code):
+    async def handler(request):
+        if request.method == "HEAD" or code:
+            return web.Response(status=status, text=f"<Error><Code>{code}</Code></Error>")
+        return web.Response(body=b"a", headers={"ETag": '"a"', "Cache-Control": "private"})
+
+    listed, agreed = Listed("a", '"a"', 1, 2), [Original("bucket", '"a"', {"Cache-Control": "public"}, 1)]
+    async with answering(config, handler, unused_tcp_port) as store, closing(store):
+        with pytest.raises(Rejected, match=code) if code == "ExpiredToken" else nullcontext():
+            assert await store._exact.has_new_headers(listed, agreed) is (code is None)
 
 
 @pytest.mark.parametrize("variable", ["HTTP_PROXY", "all_proxy", "AWS_PROXY_URL"])

@@ -119,22 +119,31 @@ class ExactBucket:
         if not is_regular(name) and not await self.find(name):
             return None
         try:
-            response = await self._get(self._path(name))
+            response = await self._open(name)
         except Rejected as error:
-            if error.code == "NoSuchKey":  # A missing bucket, or a proxy with no route, answers 404 too.
-                return None
             if error.code == "InvalidObjectState":
                 raise Archived from error
             raise
-        return self._original(response), await self._body(response)
+        return (self._original(response), await self._body(response)) if response else None
 
     async def describe(self, name: str) -> Original | None:
-        """None does not show that it is absent, since the answer has no error's code."""
+        """None only if it is absent. The refusal of a HEAD gives no reason, so a GET then asks for it."""
         try:
-            async with await self._get(self._path(name), method="HEAD") as response:
-                return self._original(response)
+            response = await self._get(self._path(name), method="HEAD")
         except Rejected:
-            return None
+            if not (opened := await self._open(name)):
+                return None
+            response = opened
+        async with response:
+            return self._original(response)
+
+    async def _open(self, name: str) -> aiohttp.ClientResponse | None:
+        try:
+            return await self._get(self._path(name))
+        except Rejected as error:
+            if error.code == "NoSuchKey":  # A missing bucket, or a proxy with no route, answers 404 too.
+                return None
+            raise
 
     async def has_new_headers(self, item: Listed, agreed: Sequence[Original]) -> bool:
         """An ETag does not cover them. A record with no date may not have the bucket's own."""
@@ -237,6 +246,8 @@ class ExactBucket:
         if response.status < 300:
             return response
         code = error_code(await response.text(errors="replace"))
+        if (method, response.status) == ("HEAD", 503):  # S3's way to ask for fewer requests, less the body.
+            code = "SlowDown"
         if response.status >= 500:  # Another node may do better.
             raise OSError(f"HTTP {response.status} {code}".rstrip())
         raise Rejected(self._name, response.status, code)
