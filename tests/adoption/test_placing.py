@@ -241,6 +241,58 @@ async def test_a_number_that_the_application_chose_does_not_use_up_the_writer_s_
     assert await app.rows(app.writer, "SELECT nextval('app_orders_id_seq') < 1000") == [(True,)]
 
 
+async def test_the_locks_that_placing_takes_do_not_grow_with_the_number_of_tenants(app):
+    await app.everywhere("""
+        CREATE ROLE landlord; CREATE TABLE "app_tenants' notes" (
+            id int PRIMARY KEY, tenant text CHECK (tenant = current_setting('app.tenant')),
+            at timestamptz DEFAULT '2020-01-01 20:00Z', day date CHECK (day = at::date));
+        ALTER TABLE "app_tenants' notes" OWNER TO landlord""")
+    app.must("adopt")
+
+    async def write(opened, first):
+        async with app.connect() as connection:
+            for n in range(first, 100, 10):
+                zone, day = ("Asia/Tokyo", "2020-01-02") if n % 2 else ("UTC", "2020-01-01")
+                async with opened.transaction(connection):
+                    await connection.execute(f"""SET app.tenant = '{n}'; SET timezone = '{zone}';
+                        INSERT INTO "app_tenants' notes" VALUES ({n}, '{n}', DEFAULT, '{day}')""")
+
+    async def locks_to_place(rows):
+        async with app.connect(app.standby) as connection, connection.transaction():
+            names = [str(n) for n in range(rows)]
+            await connection.execute("SELECT siteswitch_tables.place_names($1, $2)", "table:app_tenants' notes", names)
+            return await connection.fetchval("SELECT count(*) FROM pg_locks WHERE pid = pg_backend_pid()")
+
+    async with app.guard() as opened:
+        await asyncio.gather(*(write(opened, first) for first in range(10)))
+    assert len(await app.agree('"app_tenants\' notes"')) == 100
+    assert await locks_to_place(100) < await locks_to_place(1) + 100
+    # No check had to be set aside, so each row has had its own settings.
+    assert await app.rows(app.standby, "SELECT conname FROM pg_constraint WHERE NOT convalidated") == []
+
+
+async def test_a_row_that_exhausts_the_standby_holds_up_no_failover(app):
+    await app.everywhere("""
+        CREATE FUNCTION strain(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+            IF EXISTS (SELECT FROM public.log WHERE line = 'short of memory') THEN RAISE out_of_memory; END IF;
+            RETURN n;
+        END $$;
+        CREATE TABLE app_heavy (id int PRIMARY KEY); CREATE INDEX ON app_heavy (strain(id))""")
+    app.must("adopt")
+    await app.sql(app.standby, "INSERT INTO log VALUES ('short of memory')")
+    await app.write("INSERT INTO app_heavy VALUES (1)")
+    standby = app.standby
+    app.fail_over(outcome="needs_attention")
+    assert app.writer == standby
+    assert app.report()["app_heavy", "1"]["finding"] == "dangling"
+    async with app.guard() as opened:
+        await opened.put("media", "written since", body=guard.Payload(b"text"))
+    await app.sql(app.writer, "DELETE FROM log")
+    await app.until(lambda: app.rows(app.writer, "TABLE app_heavy"))
+    app.rejoin()
+    assert await app.agree("app_heavy") == ["(1)"]
+
+
 async def test_no_read_passes_once_a_restore_has_dropped_a_trigger_that_places_rows(app):
     table = "siteswitch_tables.pending"
     sql = f"SELECT pg_get_triggerdef(oid) FROM pg_trigger WHERE tgrelid = '{table}'::regclass AND tgname = 'finish'"

@@ -46,6 +46,26 @@ BEGIN
         FROM pg_class WHERE oid = of);
 END $$;
 
+-- Runs a statement once for each set of settings. `carried` has the rows' images, and then their settings.
+-- It has its caller's rights and search path, so one confined call serves rows of any number of tenants. A confined call
+-- for each would keep some thirty locks until the commit.
+CREATE FUNCTION under_settings(statement text, names text[], carried jsonb[]) RETURNS TABLE (name text, image jsonb)
+LANGUAGE plpgsql AS $$
+DECLARE
+    part record;
+    earlier jsonb;
+BEGIN
+    FOR part IN
+        SELECT r.settings, array_agg(r.name) AS names, array_agg(r.image) AS images
+        FROM unnest(names, carried[:cardinality(names)], carried[cardinality(names) + 1:]) r (name, image, settings) GROUP BY 1
+    LOOP
+        earlier := (SELECT jsonb_object_agg(key, current_setting(key, true)) FROM jsonb_each_text(part.settings));
+        PERFORM set_config(key, value, true) FROM jsonb_each_text(part.settings);
+        EXECUTE statement USING part.names, part.images;
+        PERFORM set_config(key, value, true) FROM jsonb_each_text(earlier);
+    END LOOP;
+END $$;
+
 -- A column that a revision lacks keeps its value. In a new row it gets what the table's rows got when it was added, or
 -- else its default, which a migration may have dropped at once.
 -- The settings `siteswitch.computed` and `siteswitch.unchanged` are no session's. See generated.sql.
@@ -56,6 +76,8 @@ DECLARE
         SELECT string_agg(format('t.%I::text <> s.image->>%L', name, name), ' OR ') FROM columns
         WHERE relation = of AND NOT updatable AND format('t.%I', name) <> (key_sql(of)).ordering);
     part record;
+    merging text;
+    uses_defaults boolean;
 BEGIN
     -- An identity column cannot be updated, so a row that was deleted and inserted again gets the same treatment here.
     IF renumbered IS NOT NULL THEN
@@ -63,30 +85,41 @@ BEGIN
             ' t USING unnest($1, $2) s (name, image) WHERE %s AND (%s)', matching, renumbered), names, images);
     END IF;
     FOR part IN
-        SELECT shape, written_under, array_agg(name) AS names, array_agg(image) AS images
+        SELECT shape, unchanged, array_agg(name) AS names, array_agg(image) AS images,
+               array_agg(written_under) AS settings, count(DISTINCT written_under) > 1 AS mixed
         FROM unnest(names, images, settings) r (name, image, carried),
              LATERAL (SELECT CASE WHEN image IS NOT NULL THEN ARRAY(SELECT jsonb_object_keys(image)) END,
-                             carried - 'siteswitch.computed') k (shape, written_under)
-        GROUP BY shape, written_under ORDER BY shape NULLS FIRST
+                             carried->'siteswitch.unchanged',
+                             coalesce(carried - '{siteswitch.computed,siteswitch.unchanged}'::text[], '{}')
+                     ) k (shape, unchanged, written_under)
+        GROUP BY shape, unchanged ORDER BY shape NULLS FIRST
     LOOP
         IF part.shape IS NULL THEN
             PERFORM change_table('DELETE FROM ', of, ' t USING unnest($1) s (name) WHERE ' || matching, part.names, NULL);
+            CONTINUE;
+        END IF;
+        SELECT format(
+            ' t USING unnest($1, $2) s (name, image) ON %s WHEN MATCHED THEN %s
+             WHEN NOT MATCHED THEN INSERT (%s) OVERRIDING SYSTEM VALUE VALUES (%s)',
+            matching,
+            coalesce('UPDATE SET ' || string_agg(format('%I = %s', name, value), ', ')
+                     FILTER (WHERE updatable AND given AND (part.unchanged ? name) IS NOT TRUE),
+                     'DO NOTHING'),
+            string_agg(quote_ident(name), ', ') FILTER (WHERE given OR atthasmissing),
+            string_agg(value, ', ') FILTER (WHERE given OR atthasmissing)),
+            NOT bool_and(given OR atthasmissing)
+        INTO merging, uses_defaults
+        FROM columns JOIN pg_attribute ON (attrelid, attnum) = (relation, number),
+             LATERAL (SELECT name = ANY (part.shape), array_to_string(attmissingval, '')) g (given, initial),
+             from_text_sql(CASE WHEN given THEN format('s.image->>%L', name) ELSE quote_literal(initial) END, atttypid) value
+        WHERE relation = of;
+        IF part.mixed THEN  -- The table's name has to become a text, and its row type has the same one.
+            PERFORM run_on(
+                ARRAY[of], ARRAY['SELECT * FROM siteswitch_tables.under_settings(concat(''MERGE INTO '', pg_typeof(NULL::',
+                                 format('), %L), $1, $2)', merging)],
+                part.names, part.images || part.settings, '{}', runs_code => true);
         ELSE
-            PERFORM change_table('MERGE INTO ', of, format(
-                ' t USING unnest($1, $2) s (name, image) ON %s WHEN MATCHED THEN %s
-                 WHEN NOT MATCHED THEN INSERT (%s) OVERRIDING SYSTEM VALUE VALUES (%s)',
-                matching,
-                coalesce('UPDATE SET ' || string_agg(format('%I = %s', name, value), ', ')
-                         FILTER (WHERE updatable AND given AND (part.written_under->'siteswitch.unchanged' ? name) IS NOT TRUE),
-                         'DO NOTHING'),
-                string_agg(quote_ident(name), ', ') FILTER (WHERE given OR atthasmissing),
-                string_agg(value, ', ') FILTER (WHERE given OR atthasmissing)),
-                part.names, part.images, part.written_under - 'siteswitch.unchanged',
-                uses_defaults => NOT bool_and(given OR atthasmissing))
-            FROM columns JOIN pg_attribute ON (attrelid, attnum) = (relation, number),
-                 LATERAL (SELECT name = ANY (part.shape), array_to_string(attmissingval, '')) g (given, initial),
-                 from_text_sql(CASE WHEN given THEN format('s.image->>%L', name) ELSE quote_literal(initial) END, atttypid) value
-            WHERE relation = of;
+            PERFORM change_table('MERGE INTO ', of, merging, part.names, part.images, part.settings[1], uses_defaults);
         END IF;
     END LOOP;
 END $$;
@@ -165,7 +198,8 @@ BEGIN
         ) flaws (name, lack, other) GROUP BY name;
         RETURN;
     EXCEPTION
-        WHEN lock_not_available OR transaction_rollback OR insufficient_resources OR operator_intervention THEN
+        -- A lack of memory or of locks may be these rows' own doing, and would then recur at each try of a failover.
+        WHEN lock_not_available OR transaction_rollback OR operator_intervention THEN
             RAISE;
         WHEN unique_violation OR exclusion_violation THEN
             misfit.problem := SQLERRM;
