@@ -63,3 +63,20 @@ async def test_what_no_pattern_names_refuses_a_switch_too(shop):
     shop.configure('\n[adopt]\ntables = ["orders", "items*"]\nleave_out = ["*"]\n')
     shop.must("adopt")
     shop.switch()
+
+
+async def test_an_extensions_data_and_a_foreign_table_refuse_a_switch_too(shop):
+    await shop.everywhere("""
+        DROP TABLE extras; DROP SEQUENCE extra_numbers; CREATE TABLE jobs (id int PRIMARY KEY); CREATE SEQUENCE runs;
+        ALTER EXTENSION plpgsql ADD TABLE jobs; ALTER EXTENSION plpgsql ADD SEQUENCE runs;
+        CREATE FOREIGN DATA WRAPPER disk; CREATE SERVER disk FOREIGN DATA WRAPPER disk;
+        CREATE FOREIGN TABLE archive (id int) SERVER disk""")
+    await shop.sql(shop.writer, "INSERT INTO jobs VALUES (1)")
+    left_out = '"log", "pg_largeobject", "t*"'
+    shop.configure(f'\n[adopt]\ntables = ["orders", "items*"]\nleave_out = [{left_out}]\n')
+    shop.must("adopt")
+    assert "leave archive, jobs, runs behind" in shop.must_refuse("switch", "--to", shop.standby)
+    shop.configure(f'\n[adopt]\ntables = ["orders", "items*", "jobs"]\nleave_out = [{left_out}, "archive", "runs"]\n')
+    shop.must("adopt")
+    shop.switch()
+    assert await shop.rows(shop.writer, "TABLE jobs") == [(1,)]

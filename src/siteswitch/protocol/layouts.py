@@ -87,7 +87,7 @@ class Layout(Struct):
     changed: set[str] = field(default_factory=set)
     """The tables whose values or rules may have changed since `adopt` compared them."""
     uncopied: list[str] = field(default_factory=list)
-    """What holds data and is no table: materialized views, sequences that no column owns, and `pg_largeobject`."""
+    """Materialized views, foreign tables, sequences that no column owns, and `pg_largeobject`."""
     unprotected: list[str] = field(default_factory=list)
     """Those, and the tables that are not adopted."""
     roles: dict[str, Role] = field(default_factory=dict)
@@ -96,6 +96,9 @@ class Layout(Struct):
     @property
     def protected(self) -> set[str]:
         return {table_of(kind) for kind, one in self.adopted.items() if one.enforced and kind.startswith(TABLE)}
+
+    def lacks_key(self, name: str) -> bool:
+        return name in self.tables and self.tables[name].is_keyless
 
     def matching(self, patterns: Collection[str]) -> set[str]:
         return {name for name in self.tables if is_wanted(name, patterns)}
@@ -164,9 +167,9 @@ def left_behind(layouts: Collection[Layout], patterns: Collection[str]) -> Itera
     """What the patterns ask for, and the harness cannot copy."""
     if names := {name for layout in layouts for name in layout.uncopied if layout.is_meant(name, patterns)}:
         yield (
-            f"Nothing copies {', '.join(sorted(names))}: materialized views, large objects and sequences that no "
-            "column owns stay behind. Give a sequence to its column by ALTER SEQUENCE ... OWNED BY. Put whatever each "
-            "site keeps for itself in `adopt.leave_out`. Then run `adopt`."
+            f"Nothing copies {', '.join(sorted(names))}: materialized views, foreign tables, large objects and "
+            "sequences that no column owns stay behind. Give a sequence to its column by ALTER SEQUENCE ... OWNED BY. "
+            "Put whatever each site keeps for itself in `adopt.leave_out`. Then run `adopt`."
         )
 
 
