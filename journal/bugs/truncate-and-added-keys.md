@@ -12,4 +12,4 @@ The added key is dropped before an ALTER TABLE that seems to add one, and put ba
 
 **Cost.** A statement that only seems to add a key builds the added key's index again.
 
-**Test.** `test_a_migration_tool_can_truncate_a_table_of_versions_that_is_left_out`, `test_a_table_that_was_given_a_key_can_get_one_of_its_own` and `test_an_added_key_does_not_tell_equal_rows_apart`, in tests/adoption/test_drafts.py. The last is expected to fail.
+**Test.** `test_a_migration_tool_can_truncate_a_table_of_versions_that_is_left_out`, `test_a_table_that_was_given_a_key_can_get_one_of_its_own` and `test_an_added_key_shows_and_tells_equal_rows_apart_as_the_command_says`, in tests/adoption/test_drafts.py. PostgreSQL has no hidden columns, so `--add-keys` says what changes before it asks.

@@ -16,7 +16,7 @@ _PROBLEMS_RECORDED = 5
 
 @click.command(epilog=examples("adopt --observe", "adopt", "adopt --remove", "adopt --remove shop_coupon"))
 @click.argument("names", nargs=-1, metavar="[NAME]...")
-@click.option("--observe", is_flag=True, help="Refuse and copy nothing. List the writes that bypass the guard.")
+@click.option("--observe", is_flag=True, help="Refuse and copy nothing. List the writes that adoption would refuse.")
 @click.option("--overwrite-standby", is_flag=True, help="Delete the rows that the standby's tables have of their own.")
 @click.option("--add-keys", is_flag=True, help="First give a primary key to each table that has none, at both sites.")
 @click.option("--remove", is_flag=True, help="Let go of each NAME, or of everything, and leave the data.")
@@ -55,16 +55,20 @@ def adopt(
 
     order = Adopt(observe, overwrite_standby, add_keys, remove, names, why=why)
 
+    changes: list[str] = []
+
     def ending() -> Ended:
         return Ended(result["outcome"], " ".join(result["problems"][:_PROBLEMS_RECORDED]) or result["reason"])
 
     async def run() -> None:
         async with command.open_job(session.config, note) as job:
             result.update(tables=job.tables, buckets=job.buckets, problems=job.problems)
+            job.changes = changes
             if overwrite_standby:
                 _confirm(session, f"{job.site.name} writes. Delete the rows that only {job.site.peer_name} has?")
-            if add_keys:
-                _confirm(session, "Add a column to each table that has no primary key? Each is locked meanwhile.")
+            if add_keys and (effects := await command.keys_to_add(job)):
+                note(effects)
+                _confirm(session, "Add it?")
             if remove:
                 _confirm(session, f"Stop protecting {', '.join(names) or 'every adopted table and bucket'}?")
             async with recorded(job.site, order, ending):
@@ -79,7 +83,9 @@ def adopt(
         try:
             yield
         except Refusal as refusal:
-            result.update(outcome="refused", reason="Nothing changed.", problems=list(refusal.args))
+            result.update(outcome="refused", reason="Nothing changed.", problems=[*refusal.args, *result["problems"]])
+            if changes:  # A table can change after its checks have passed.
+                result.update(outcome="needs_attention", reason=" ".join([_HALFWAY, *dict.fromkeys(changes), _WAYS_ON]))
         except (GuardError, *FAULTS) as error:
             stopped = f"It stopped: {str(error).rstrip('.')}. Run the same command again to go on."
             result.update(outcome="needs_attention", reason=stopped)
@@ -89,8 +95,10 @@ def adopt(
     session.finish(result, wording.adoption)
 
 
+_HALFWAY = "It stopped halfway."
+_WAYS_ON = "Correct the problem and run the same command again, or end an adoption with `adopt --remove NAME`."
 _ENDINGS = {
-    "observe": "No write is refused or copied yet. Run this again to see the writes that bypass the guard.",
+    "observe": "No write is refused or copied yet. Run this again to see the writes that adoption would refuse.",
     "adopt": "Both sites hold the same data, and the tables refuse what bypasses the guard.",
     "remove": "The data is left in place, and is no longer fenced or copied.",
 }

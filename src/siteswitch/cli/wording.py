@@ -223,7 +223,8 @@ def adoption(result: Json) -> str:
         for name, counts in (*result["tables"].items(), *result["buckets"].items())
     ]
     lines += [
-        f"Bypassed: {b['operation']} on {b['table']} by {b['user']} ({b['application'] or 'no application name'}), "
+        f"Would be refused: {b['operation']} on {b['table']} by {b['user']} "
+        f"({b['application'] or 'no application name'}), "
         f"{'once' if b['statements'] == 1 else format(b['statements'], ',') + ' times'}, last {ago(b['latest'])}"
         for b in result["bypasses"]
     ]

@@ -25,6 +25,8 @@ MAX_ROW_NAME_BYTES = 1024
 """A row has no body, so its name need not fit in an object's. PostgreSQL can index about 2,700 bytes."""
 MAX_NAMES_BYTES = MAX_ROWS * MAX_NAME_BYTES
 """Of one transaction's rows, which travel in one message."""
+WRITING_LEVELS = ("read committed",)
+"""The isolation levels at which a transaction may change an adopted table."""
 LEFT_OUT = "its transaction was never acknowledged, and is left out at both sites"
 DELETED_SINCE = "rows deleted since {}"
 """The name of a bookmark. Since the void that ends at this version, a DELETE may have been meant for a row that only

@@ -3,10 +3,11 @@
 from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager
 
-from siteswitch.adoption.command import buckets, removal, tables
+from siteswitch.adoption.command import buckets, removal, rewrites, tables
 from siteswitch.adoption.command.checks import chosen_tables
-from siteswitch.adoption.command.job import Job, Refusal
+from siteswitch.adoption.command.job import Job, Refusal, patiently
 from siteswitch.config import Config
+from siteswitch.protocol.layouts import ADDED_KEY
 from siteswitch.protocol.operations import Adopt
 from siteswitch.protocol.transactions import TABLE, table_of
 from siteswitch.recovery.repair.means import repair_writer
@@ -68,6 +69,20 @@ async def add_keys(job: Job, *, observing: bool, overwrite_standby: bool) -> Non
         await tables.add_keys(job, chosen[job.site.name])
 
 
+async def keys_to_add(job: Job) -> str:
+    """What `add_keys` would change for the application."""
+    layouts = [await patiently(at.layout) for at in job.sites.values()]
+    patterns = job.site.config.adopt.patterns
+    names = {name for at in layouts for name in at.matching(patterns) | at.protected if at.lacks_key(name)}
+    if not names:
+        return ""
+    return (
+        f"This adds the column {ADDED_KEY} to {', '.join(sorted(names))}. Each is locked while it is rewritten. The "
+        "column then shows in SELECT * and RETURNING *, and COPY with no list of columns expects it. No two rows are "
+        "alike any more, so DISTINCT, UNION, EXCEPT and NATURAL JOIN over all columns give other answers."
+    )
+
+
 async def observe(job: Job) -> None:
     await _check(job)
     async with job.turn():
@@ -120,8 +135,10 @@ async def _remove(job: Job, names: Sequence[str]) -> None:
         raise Refusal(f"At {job.site.name}, {(await job.here.standing()).misfit}. It would be lost.")
     if unnamed := [kind for kind in kinds if not kind.startswith(TABLE) and kind not in job.site.config.adopt.buckets]:
         raise Refusal(f"Put `adopt.buckets.{unnamed[0]}` back in the configuration, to say where its files go.")
-
     await job.follow_releases()
+    await rewrites.check(job, kinds)
+
+    job.changes.append("Some of the data may no longer be fenced or copied.")
     for kind in list(kinds):
         if kind.startswith(TABLE):
             job.tables[table_of(kind)] = {}

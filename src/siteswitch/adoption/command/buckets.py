@@ -52,6 +52,7 @@ async def announce(job: Job) -> None:
     """From here on, the standby's first copy is unfinished. The writer's is not, so that it can be switched back to."""
     for files in _files(job):
         kind, afresh = files.kind, await files.was_another()
+        job.changes.append(f"A switch is refused until the files of {kind} are copied.")
         for site, tables in job.sites.items():
             await patiently(tables.install)
             if afresh:

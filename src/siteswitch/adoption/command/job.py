@@ -29,7 +29,7 @@ LOCK_S = 3600.0
 
 
 class Refusal(Exception):
-    """Nothing has changed. Its arguments are the problems, each with its fix."""
+    """A check has failed. Its arguments are the problems, each with its fix."""
 
 
 @dataclass
@@ -42,6 +42,8 @@ class Job:
     bypasses: list[dict[str, Any]] = field(default_factory=list)
     problems: list[str] = field(default_factory=list)
     """What it could not put right."""
+    changes: list[str] = field(default_factory=list)
+    """A sentence for each change that it has begun, added beforehand. A run that has any does not end `refused`."""
     _told_at: float = 0
 
     def at(self, site: str) -> Tables:

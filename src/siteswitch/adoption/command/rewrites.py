@@ -12,15 +12,20 @@ from siteswitch.protocol.transactions import table_of
 from siteswitch.protocol.versions import NEWER_THAN_ANY, Version, epoch_of, pack
 
 
-async def put_back(job: Job, kinds: list[str]) -> None:
-    """For a restored writer, which then serves and commits again. The standby's rows are put back by its audit."""
-    owed = (await patiently(job.site.stores.rows[0].record)).owed["rows"]
+async def check(job: Job, kinds: list[str]) -> dict[str, list[Change]]:
+    """Returns the changes that the writer was restored to before, unless putting its rows back would lose values."""
     forgotten = {kind: some for kind, some in (await patiently(job.here.forgotten_changes)).items() if kind in kinds}
     if forgotten and job.site.peer_name in job.sites:
         witnessed = (await patiently(job.there.changed)).keys() - await patiently(job.there.forgotten_changes)
         for kind in sorted(forgotten.keys() & witnessed):
             await _expect_no_conversion_lost(job, kind, forgotten[kind])
-    for kind, changes in forgotten.items():
+    return forgotten
+
+
+async def put_back(job: Job, kinds: list[str]) -> None:
+    """For a restored writer, which then serves and commits again. The standby's rows are put back by its audit."""
+    owed = (await patiently(job.site.stores.rows[0].record)).owed["rows"]
+    for kind, changes in (await check(job, kinds)).items():
         async for names in _converted(job.here, kind, changes[0].since, NEWER_THAN_ANY):
             await job.here.place(kind, names, patiently)
         await patiently(partial(job.here.call, "pass_restores", kind, owed))

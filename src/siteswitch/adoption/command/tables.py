@@ -20,7 +20,7 @@ from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.cases import LOST
 from siteswitch.protocol.journal import Fate, Intent
 from siteswitch.protocol.layouts import ADDED_KEY, Table, left_behind
-from siteswitch.protocol.transactions import TABLE, table_of
+from siteswitch.protocol.transactions import TABLE, WRITING_LEVELS, table_of
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime.batcher import batches
 from siteswitch.runtime.tasks import each, together
@@ -47,7 +47,7 @@ async def observe(job: Job) -> None:
             await _take(job, job.site.name, table, enforce=False)
         job.tables[table.name] = {}
     await patiently(partial(job.here.call, "watch_deferred_triggers", timeout_s=LOCK_S))
-    job.bypasses = await job.here.bypasses()
+    job.bypasses = [one for one in await job.here.bypasses() if one["operation"].lower() not in WRITING_LEVELS]
 
 
 async def add_keys(job: Job, names: Collection[str]) -> None:
@@ -57,6 +57,7 @@ async def add_keys(job: Job, names: Collection[str]) -> None:
         for name, table in (await patiently(tables.layout)).tables.items():
             if name in names and table.is_keyless:
                 job.tell(f"Adding the primary key {ADDED_KEY} to {name} at {site}")
+                job.changes.append(f"{name} has been given the column {ADDED_KEY}.")
                 await patiently(partial(tables.call, "add_key", str(table.oid), ADDED_KEY, timeout_s=LOCK_S))
 
 
@@ -103,6 +104,7 @@ async def plan(job: Job, *, overwrite_standby: bool, adding_keys: bool = False) 
             raise Refusal(
                 f"{writer} began to write as the primary key of {name} changed. Switch back to {standby} first."
             )
+    await rewrites.check(job, [TABLE + name for name in chosen[writer]])
     begins_any = not all(any(known(site, name, "is_complete") for site in adopted) for name in chosen[writer])
     return Plan(chosen, from_writer, from_writer if overwrite_standby else set(), begins_any)
 
@@ -112,6 +114,8 @@ async def adopt(job: Job, plan: Plan) -> None:
     for site, tables in job.sites.items():
         await patiently(tables.install)
         await patiently(partial(tables.set_patterns, job.site.config.adopt.patterns))
+        if chosen[site]:
+            job.changes.append(f"The tables at {site} refuse writes that bypass the guard.")
         for name, table in chosen[site].items():
             await _take(job, site, table, enforce=True, source=site == writer and name in plan.from_writer)
         await patiently(partial(tables.call, "watch_deferred_triggers", timeout_s=LOCK_S))

@@ -18,7 +18,14 @@ from siteswitch.adoption.connections.proofs import Proofs
 from siteswitch.guard import arguments
 from siteswitch.guard.errors import GuardError, InvalidRequest, OutcomeUnknown, Unavailable
 from siteswitch.protocol.adoptions import Numbers
-from siteswitch.protocol.transactions import MAX_BYTES, MAX_NAMES_BYTES, MAX_ROW_NAME_BYTES, MAX_ROWS, table_of
+from siteswitch.protocol.transactions import (
+    MAX_BYTES,
+    MAX_NAMES_BYTES,
+    MAX_ROW_NAME_BYTES,
+    MAX_ROWS,
+    WRITING_LEVELS,
+    table_of,
+)
 from siteswitch.protocol.versions import Version
 from siteswitch.stores.base import SERVER_SQL, Floors
 
@@ -386,8 +393,9 @@ async def _changes(connection: Any, on_loop: OnLoop) -> _Changes:
             raise Unavailable(refusal)
     elif watched == "on":
         raise Unavailable("This site's database is as an earlier release left it. Upgrade the site's auditors first.")
-    if rows and isolation != "read committed":
-        raise InvalidRequest("A transaction that changes an adopted table must be READ COMMITTED.")
+    if rows and isolation not in WRITING_LEVELS:
+        levels = " or ".join(map(str.upper, WRITING_LEVELS))
+        raise InvalidRequest(f"A transaction that changes an adopted table must be {levels}.")
     if rows and holds_cursor:  # PostgreSQL would run its query inside the COMMIT, which all later commits wait for.
         raise InvalidRequest(
             "A transaction that changes an adopted table cannot leave a new WITH HOLD cursor open. "

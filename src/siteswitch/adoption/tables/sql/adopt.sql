@@ -22,6 +22,18 @@ BEGIN
     END LOOP;
 END $$;
 
+-- For a statement on a table that is only observed. A commit through the guard strikes it from `pending`. The guard does not
+-- make up for a TRUNCATE or an isolation level, so those are counted at once. `adopt` knows which levels it would refuse.
+CREATE FUNCTION observe(of_kind text, statement text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    INSERT INTO pending SELECT 'observed', of_kind, statement WHERE statement <> 'TRUNCATE';
+    INSERT INTO bypasses AS b
+    SELECT of_kind, trait, session_user, current_setting('application_name'), pg_backend_pid(), 1, now()
+    FROM unnest(ARRAY[statement, upper(current_setting('transaction_isolation'))]) trait
+    WHERE trait NOT IN ('INSERT', 'UPDATE', 'DELETE', 'READ COMMITTED')
+    ON CONFLICT ON CONSTRAINT bypasses_pkey DO UPDATE SET statements = b.statements + 1, latest = now();
+END $$;
+
 -- An identity needs no grant on its sequence, so whoever could insert still can.
 CREATE FUNCTION add_key(of regclass, name text) RETURNS void LANGUAGE plpgsql WITH SETTINGS AS $$
 BEGIN

@@ -46,7 +46,7 @@ BEGIN
         PERFORM mend_sequences(a, '{}') FROM adopted a WHERE kind = TG_ARGV[0] AND enforced;
         RETURN NULL;
     ELSIF NOT TG_ARGV[1]::boolean THEN
-        INSERT INTO pending VALUES ('observed', TG_ARGV[0], TG_OP);
+        PERFORM observe(TG_ARGV[0], TG_OP);
     ELSIF TG_OP = 'TRUNCATE' THEN
         RAISE insufficient_privilege USING
             MESSAGE = format('siteswitch refuses TRUNCATE on %s: each deleted row needs a tombstone', TG_TABLE_NAME),
