@@ -92,6 +92,8 @@ class Layout(Struct):
     """Those, and the tables that are not adopted."""
     roles: dict[str, Role] = field(default_factory=dict)
     """Releases up to 0.6.0 list none."""
+    uncompared: list[str] = field(default_factory=list)
+    """The tables with generated columns that `adopt` has not compared since the upgrade. See `old_data`."""
 
     @property
     def protected(self) -> set[str]:
@@ -210,6 +212,8 @@ def divergences(layouts: Mapping[str, Layout], patterns: Sequence[str], leaving:
             f"At {site}, {name} has changed since it was compared with the other site's. Run `adopt`."
             for name in sorted(layout.changed.difference(moved, layout.unwatched))
         ]
+        if names := ", ".join(layout.uncompared):
+            found.append(f"The generated values of {names} have not been compared since the upgrade. Run `adopt`.")
         if not layout.flaw and (bare := protected.intersection(layout.tables) - layout.protected):
             found.append(f"At {site}, nothing protects {', '.join(sorted(bare))}. Run `adopt`.")
         for name in sorted(layout.protected & layout.tables.keys()):

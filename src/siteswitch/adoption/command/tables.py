@@ -136,6 +136,7 @@ async def adopt(job: Job, plan: Plan) -> None:
     job.tell(f"Waiting for {standby} to hold the copy")
     await job.await_standby()
     compared_at = job.site.journal.tip.last
+    unverified = set(chosen[writer])
     for name in chosen[writer]:
         there = described[standby][kind := TABLE + name]
         # A new key gives the standby's copies of the rows names of its own making.
@@ -144,6 +145,9 @@ async def adopt(job: Job, plan: Plan) -> None:
             for site, tables in job.sites.items():
                 await patiently(partial(tables.mark_whole, kind))
                 await patiently(partial(tables.mark_verified, kind, described[site][kind], compared_at))
+            unverified.remove(name)
+    for tables in () if unverified else job.sites.values():
+        await patiently(tables.mark_compared)
     await job.publish(raised=False)
     for name in chosen[writer]:  # Only now, since the audits may have put their parents back.
         for constraint, rows in (await job.here.orphans(TABLE + name)).items():

@@ -42,7 +42,12 @@ class Absence:
         from siteswitch.adoption.tables import absence  # It loads the driver.
 
         with asking_the_database():
-            return (tables := self._stores.tables(key)) is not None and await absence.stays_taken(tables, key)
+            if not (tables := self._stores.tables(key)):
+                return False
+            return await absence.stays_taken(tables, key) or (
+                await absence.has_unmarked_tombstone(tables, key)
+                and bool(await self._stores.findings_of([key], "given_up"))
+            )
 
     async def lost_bodies(self, key: Key) -> dict[Version, bytes]:
         with asking_the_database():

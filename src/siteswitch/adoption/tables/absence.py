@@ -4,6 +4,7 @@ import hashlib
 
 from siteswitch.adoption.tables.database import Tables
 from siteswitch.protocol.keys import Key
+from siteswitch.protocol.old_data import UNMARKED
 from siteswitch.protocol.versions import Version
 from siteswitch.stores.postgres.columns import from_key
 
@@ -18,6 +19,13 @@ async def stays_taken(tables: Tables, key: Key) -> bool:
                  FROM losses l LEFT JOIN endings USING (version)
                  WHERE key = $1 AND NOT deleted ORDER BY l.version + 0 DESC LIMIT 1)"""
     return bool(await tables.database.value(sql, from_key(key)))
+
+
+async def has_unmarked_tombstone(tables: Tables, key: Key) -> bool:
+    """Whether its head is a tombstone of an earlier release, which may have lost its data."""
+    sql = """SELECT FROM heads WHERE key = $1 AND deleted
+             AND version <= (SELECT value::bigint FROM bookmarks WHERE name = $2)"""
+    return bool(await tables.database.fetch(sql, from_key(key), UNMARKED))
 
 
 async def newest_transaction(tables: Tables, above: Version) -> Version:

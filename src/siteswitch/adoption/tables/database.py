@@ -19,6 +19,7 @@ from siteswitch.protocol.adoptions import Numbers
 from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.layouts import Adopted, Layout, Role, Table
+from siteswitch.protocol.old_data import UNCOMPARED, UNMARKED
 from siteswitch.protocol.transactions import TABLE, table_of
 from siteswitch.protocol.versions import NEWER_THAN_ANY, Version
 from siteswitch.runtime.batcher import batches
@@ -389,8 +390,17 @@ class Tables:
             layout.released, layout.unwatched = set(map(table_of, released)), set(map(table_of, unwatched))
             layout.changed = set(map(table_of, await self.changed()))
             layout.uncopied, layout.unprotected = await self.unprotected(tables_too=False), await self.unprotected()
+            layout.uncompared = await self._uncompared()
             layout.roles = {name: Role(*rest) for name, *rest in await self.database.fetch(_script("roles"))}
         return layout
+
+    async def _uncompared(self) -> list[str]:
+        sql = f"""SELECT DISTINCT kind FROM {_SCHEMA}.adopted JOIN pg_attribute ON attrelid = relation
+                  WHERE enforced AND attgenerated = 's' AND EXISTS (SELECT FROM bookmarks WHERE name = $1)"""
+        return sorted(table_of(kind) for (kind,) in await self.database.fetch(sql, UNCOMPARED))
+
+    async def mark_compared(self) -> None:
+        await self.database.fetch("DELETE FROM bookmarks WHERE name = $1", UNCOMPARED)
 
     async def changed(self) -> dict[str, bool]:
         """As `Adoptions.changed`, for this site. A table whose triggers were disabled may have changed too."""
@@ -469,6 +479,8 @@ class Tables:
         A refill brings neither if the rows that carried them have since been deleted or replaced.
         """
         if await self.is_upgraded() and await other.is_upgraded():
+            if unmarked := await other.database.value(f"SELECT {_BOOKMARK.format(UNMARKED)}"):
+                await self._raise_bookmarks({UNMARKED: unmarked})  # A refill brings the old data too.
             numbers = await other.call("all_numbers", timeout_s=6 * TIMEOUT_S)
             await self.call("take_numbers", numbers, timeout_s=6 * TIMEOUT_S)
             sql = f"""SELECT key, version, body::text FROM {_SCHEMA}.true_notes n
