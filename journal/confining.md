@@ -18,7 +18,7 @@ A restricted operation cannot queue a deferred trigger. So `--keep stranded` mak
 not pass one by one, it writes each while the others are in place.
 
 Only tables that can reach code pay. The catalog is read under a lock on the table, but `CREATE STATISTICS`, `CREATE INDEX`
-and `ALTER DOMAIN` need none that conflicts with a read's. One that commits between that look and the plan is not seen.
+and `ALTER DOMAIN` need none that conflicts with a read's. So those [commit under a lock of their own](definitions.md#code-commits-under-a-lock).
 
 ## Settings
 

@@ -14,8 +14,16 @@ Asking whether the table is empty would not do, since the standby may have place
 
 **Test.** `test_a_table_that_a_restore_left_empty_gets_its_rows_back` in tests/adoption/test_dumps.py. The check's own script now gets all ten rows.
 
-## Still open: a constraint that could not be added
+## A constraint that could not be added
 
 The same check dumped a database while a withheld row had children. The restore could not add their foreign key, and was served. An acknowledged delete then did not cascade.
 
-The description that comes back with the dump lists the tables that a cascade comes from, so the loss can be seen. But a dump that was taken within half a second of a migration which dropped the cascade looks the same, and its site would then stop with no way out. That needs the event triggers to record constraints in the migration's own transaction, which was not tried. `test_a_restore_that_could_not_add_a_cascade_is_not_served` is expected to fail.
+The description that comes back with the dump lists the tables that a cascade comes from, so the loss can be seen. But a dump that was taken within half a second of a migration which dropped the cascade looks the same, and its site would then stop with no way out. So the event triggers now [list each rule in the transaction that makes it](../definitions.md#rules-are-listed-as-they-are-made), and the dump's own list names the missing key. The test is `test_a_restore_that_could_not_add_a_cascade_is_not_served`.
+
+## Two more, found by reading
+
+A table that had changed since `adopt` was not refilled, and so was served empty. It is refilled now. If its primary key has changed, its rows cannot be found by name, so it is refilled only if it has none.
+
+Any `pg_restore` that stayed connected kept a restored site unserved, both in the vetting of the database and in the auditors. A restore makes the event triggers last, so those now show that it has ended. A database with no adopted table has no such sign, and still waits.
+
+The tests are `test_a_table_that_has_changed_and_that_a_restore_left_empty_gets_its_rows_back` and the one before it.

@@ -8,7 +8,7 @@
 
 **Fix.** Any change to a table's shape or policies leaves a note with their digests. A restored table that differs from its last note is not served, unless it only lacks a column. These notes have a key of their own: among those of rewrites, one would make rows from before a later rename count as converted. The event triggers record each constraint that `pg_restore` itself drops, and nothing is served until it is back. A commit is refused if it changes a key that a dropped table follows.
 
-A trigger on `sql_drop` would see dropped triggers and unique indexes too. We did not add one, since the upgrade would then need a superuser. So those are laid to `pg_restore` if they go while it is connected. A restore of the application's tables alone that breaks off when it has dropped only such rules, and none of the harness's triggers, still passes for a migration.
+That left two cases. A restore of the application's tables alone passed for a migration if it broke off when it had dropped only triggers, policies or unique indexes. And a migration that dropped those beside any `pg_restore` stopped the site. Since 0.7.0 the rules are [listed as they are made](../definitions.md#rules-are-listed-as-they-are-made), which replaces both the record of dropped constraints and the look at who is connected.
 
 **Cost.** Between a migration and `adopt`, a commit describes each changed table twice more. That was not measured.
 

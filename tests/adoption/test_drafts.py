@@ -6,6 +6,7 @@ import psycopg
 import pytest
 from tests.adoption.test_gateway import Gateways
 
+from siteswitch import guard
 from siteswitch_lab.gateways import MIGRATIONS_PORT, SQL_PORT, serving, settings
 from siteswitch_lab.waiting import wait_for
 
@@ -152,19 +153,67 @@ async def test_a_failover_between_two_renames_serves_no_old_value(app, shop, fir
     assert await app.agree(table) == ["(1,6)", "(2,7)"]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Rows are placed by their columns' names.")
-async def test_a_failover_after_a_column_took_a_dropped_ones_name_serves_no_old_value(app, shop):
-    await shop.create("CREATE TABLE pairs (id int PRIMARY KEY, a int, b int)", "INSERT INTO pairs VALUES (1, 1, 2)")
-    shop.ask(migration := "ALTER TABLE pairs DROP a; ALTER TABLE pairs RENAME b TO a")
-    shop.ask("UPDATE pairs SET a = 3")
+TRADES = {
+    "dropped": ("ALTER TABLE {0} DROP a; ALTER TABLE {0} RENAME b TO a", ["(1,3)", "(2,5)"]),
+    "swapped": (
+        "ALTER TABLE {0} RENAME a TO t; ALTER TABLE {0} RENAME b TO a; ALTER TABLE {0} RENAME t TO b",
+        ["(1,1,3)", "(2,4,5)"],
+    ),
+}
+
+
+async def create_pairs(shop, table):
+    rows = f"INSERT INTO {table} VALUES (1, 1, 2), (2, 4, 5)"
+    await shop.create(f"CREATE TABLE {table} (id int PRIMARY KEY, a int, b int)", rows)
+
+
+@pytest.mark.parametrize("table", TRADES)
+async def test_a_failover_after_a_column_took_another_s_name_serves_no_old_value(app, shop, table):
+    await create_pairs(shop, table)
+    shop.ask(migration := TRADES[table][0].format(table))
+    shop.ask(f"UPDATE {table} SET a = 3 WHERE id = 1")
     shop.fail_over()
-    served = shop.ask("SELECT b FROM pairs")
+    with pytest.raises(psycopg.OperationalError, match=f"a column of {table} another's name"):
+        shop.connect(app.writer)
+    async with app.guard() as opened, app.connect() as connection:
+        with pytest.raises(guard.Unavailable, match="another's name"):
+            await connection.execute(f"BEGIN; UPDATE {table} SET a = b")
+            await opened.commit(connection)
     await app.sql(app.writer, migration)
+    assert shop.ask(f"SELECT a FROM {table} ORDER BY id") == [(3,), (5,)]
     shop.rejoin()
     app.must("adopt")
-    assert await app.agree("pairs") == ["(1,3)"]
-    if served == [(2,)]:
-        pytest.fail("The new writer served the value that was replaced.")
+    assert await app.agree(table) == TRADES[table][1]
+
+
+async def test_adopt_does_not_come_between_two_runs_that_swap_columns(app, shop):
+    await create_pairs(shop, "between_runs")
+    shop.ask(migration := TRADES["swapped"][0].format("between_runs"))
+    [problem] = app.must("adopt", outcome="refused")["problems"]
+    assert f"a of between_runs began as b at {app.writer}, and as a at {app.standby}" in problem
+    await app.sql(app.standby, migration)
+    app.must("adopt")
+    app.switch()
+    assert shop.ask("SELECT a, b FROM between_runs ORDER BY id") == [(2, 1), (5, 4)]
+
+
+async def test_a_standby_that_swapped_columns_first_serves_no_row_from_before_the_writer_s_run(app, shop):
+    await create_pairs(shop, "early")
+    await app.sql(app.standby, migration := TRADES["swapped"][0].format("early"))
+    assert await app.rows(app.standby, "SELECT a, b FROM early WHERE id = 2") == [(5, 4)]
+    shop.ask("UPDATE early SET a = 3 WHERE id = 1")
+    await app.agree("(SELECT a + b FROM early)")
+    with pytest.raises(psycopg.OperationalError, match="rows from before that have arrived"):
+        shop.connect(app.standby)
+    shop.fail_over()
+    with pytest.raises(psycopg.OperationalError):
+        shop.connect(app.writer)
+    shop.rejoin()
+    await app.sql(app.standby, migration)
+    app.switch()
+    app.must("adopt")
+    assert await app.agree("(SELECT id, a, b FROM early)") == ["(1,2,3)", "(2,5,4)"]
+    shop.connect(app.standby).close()
 
 
 async def test_the_first_table_of_another_role_is_a_draft_too(app, shop):

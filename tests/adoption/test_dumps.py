@@ -6,6 +6,7 @@ import re
 import subprocess
 from functools import partial
 
+import asyncpg
 import pytest
 
 from siteswitch import guard
@@ -94,16 +95,73 @@ async def test_nothing_commits_from_the_first_statements_of_a_restore(app):
     assert await app.agree("items") == ["(kept)", "(new)"]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/restore-undoes-a-constraint.md")
+@pytest.fixture(scope="module")
+def _ruled(app):
+    rules = """
+        CREATE TABLE ruled (id int PRIMARY KEY, up int CONSTRAINT up REFERENCES ruled,
+                            n int CONSTRAINT low CHECK (n < 9));
+        CREATE UNIQUE INDEX negative ON ruled ((-id));
+        CREATE FUNCTION same() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+        CREATE TRIGGER same BEFORE UPDATE ON ruled FOR EACH ROW EXECUTE FUNCTION same();
+        CREATE POLICY anyone ON ruled USING (true);
+        CREATE RULE told AS ON DELETE TO ruled DO ALSO NOTHING"""
+    asyncio.run(app.everywhere(rules))
+    app.configure('\n[adopt]\ntables = ["items", "ruled"]\n')
+    app.must("adopt")
+
+
+@pytest.mark.usefixtures("_ruled")
+@pytest.mark.parametrize("session", ["", "SET siteswitch.gateway = on; SET check_function_bodies = false;"])
+@pytest.mark.parametrize(
+    ("drop", "rule"),
+    [
+        ("ALTER TABLE ONLY ruled DROP CONSTRAINT up", "constraint up"),
+        (
+            "ALTER TABLE ruled RENAME CONSTRAINT low TO small; ALTER TABLE ruled DROP CONSTRAINT small",
+            "constraint small",
+        ),
+        ("DROP INDEX negative", "index negative"),
+        ("CREATE UNIQUE INDEX newest ON ruled (n); DROP INDEX newest", "index newest"),
+        ("DROP TRIGGER same ON ruled", "trigger same"),
+        ("DROP FUNCTION same CASCADE", "trigger same"),
+        ("DROP POLICY anyone ON ruled", "policy anyone"),
+        ("DROP RULE told ON ruled", "rule told"),
+    ],
+)
+async def test_a_dump_s_script_drops_no_rule(app, session, drop, rule):
+    with pytest.raises(asyncpg.InsufficientPrivilegeError, match=f"the {rule} of ruled outside a migration"):
+        await app.sql(app.writer, f"SET siteswitch.migration = off; {session} {drop}")
+
+
+@pytest.mark.usefixtures("_ruled")
+@pytest.mark.parametrize(
+    "change",
+    [
+        "ALTER TABLE ruled DROP CONSTRAINT up, ADD CONSTRAINT up FOREIGN KEY (up) REFERENCES ruled ON DELETE CASCADE",
+        "ALTER TABLE ruled DROP n",
+        "DROP INDEX CONCURRENTLY negative",
+        "SET siteswitch.gateway = on; DROP POLICY anyone ON ruled",
+    ],
+)
+async def test_what_no_dump_sends_passes_for_a_migration(app, change):
+    for site in (app.writer, app.standby):
+        async with app.connect(site) as connection:
+            await connection.execute("SET siteswitch.migration = off")
+            await connection.execute(change)
+    await app.write("INSERT INTO ruled (id) SELECT count(*) FROM ruled")
+
+
 async def test_a_restore_that_breaks_off_after_only_a_unique_index_is_not_taken_for_a_migration(app):
-    await app.everywhere("CREATE UNIQUE INDEX lowered ON items (lower(name))")
+    await app.everywhere(index := "CREATE UNIQUE INDEX lowered ON items (lower(name))")
     async with app.guard() as opened, app.connect() as connection:
-        # A server's process outlasts its connection for a moment, and must not pass for a restore that goes on.
         await app.sql(app.writer, "SET application_name = pg_restore; DROP INDEX lowered; RESET application_name")
-        await app.sql(app.standby, "DROP INDEX lowered")
-        with pytest.raises(guard.Unavailable, match="restore"):
+        await app.sql(app.writer, "ALTER TABLE items ALTER name SET STATISTICS 50")  # No other migration excuses it.
+        with pytest.raises(guard.Unavailable, match="a restore has left items without its index lowered"):
             async with opened.transaction(connection):
                 await connection.execute("UPDATE items SET name = name")
+    await app.sql(app.writer, index)
+    await app.everywhere("DROP INDEX lowered")
+    await app.write("UPDATE items SET name = name")
 
 
 async def test_a_table_that_is_made_anew_takes_no_commit(app):
@@ -163,23 +221,14 @@ async def test_a_migration_beside_a_restore_of_another_table_stops_no_commit(app
     app.must("adopt")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/restore-undoes-a-constraint.md")
 async def test_a_migration_that_drops_a_unique_index_beside_a_restore_stops_no_commit(app):
     await app.everywhere("CREATE UNIQUE INDEX negated ON tree ((-id))")
     app.must("adopt")
-    refusal = ""
-    async with app.guard() as opened, app.connect() as connection, app.connect() as restoring:
+    async with app.connect() as restoring:
         await restoring.execute("SET application_name = pg_restore")
         await app.everywhere("DROP INDEX negated")
-        try:
-            async with opened.transaction(connection):
-                await connection.execute("UPDATE tree SET parent = parent")
-        except guard.Unavailable as error:
-            refusal = str(error)
+        await app.write("UPDATE tree SET parent = parent")
     app.must("adopt")
-    if refusal:
-        assert "restore" in refusal
-        pytest.fail(refusal)
 
 
 @pytest.mark.parametrize("rule", ["ADD CONSTRAINT positive CHECK (id > 0)", "ALTER parent SET NOT NULL"])
@@ -408,23 +457,55 @@ async def test_a_restore_beside_the_auditors_needs_only_one_try(app):
         await asyncio.to_thread(run, app, app.standby, "pg_restore", "--clean", "--if-exists", feed=dump)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/restore-that-ends-with-errors.md")
-async def test_a_restore_that_could_not_add_a_cascade_is_not_served(app):
-    """It is the last, since it leaves the sites' tables unlike."""
-    await app.everywhere("CREATE TABLE parts (id int PRIMARY KEY REFERENCES once ON DELETE CASCADE)")
-    app.configure('\n[adopt]\ntables = ["once", "parts"]\n')
+async def serves(app, site):
+    async with app.guard(site) as opened, app.connect(site) as connection:
+        await opened.expect_read(connection)
+    return True
 
-    async def adopted():
-        return app.adopt()["outcome"] == "done"
 
-    async def served():
-        async with app.guard(app.standby) as opened:
-            await opened.expect_read()
-        return True
+async def is_adopted(app):
+    return app.adopt()["outcome"] == "done"
 
-    await app.until(adopted, 180)
+
+async def test_a_restored_site_is_served_though_another_restore_stays_connected(app):
+    dump = await asyncio.to_thread(run, app, app.standby, "pg_dump", "-Fc")
+    async with app.connect(app.standby) as lingering:
+        await lingering.execute("SET application_name = pg_restore")
+        await restore(app, app.standby, dump)
+        await app.until(partial(serves, app, app.standby))
+
+
+async def test_a_table_that_has_changed_and_that_a_restore_left_empty_gets_its_rows_back(app):
+    await app.write("INSERT INTO offers VALUES (1), (3)")
+    await app.agree("offers")
+    await app.sql(app.standby, default := "ALTER TABLE offers ALTER id SET DEFAULT 2")
     dump = await asyncio.to_thread(run, app, app.standby, "pg_dump", "-Fc")
     with pytest.raises(subprocess.CalledProcessError):
-        await restore(app, app.standby, dump.replace(b"REFERENCES public.once(id)", b"REFERENCES public.none(id)"))
-    with pytest.raises(TimeoutError):
-        await app.until(served, 180)
+        await restore(app, app.standby, dump)
+    await app.until(partial(serves, app, app.standby))
+    served = await app.rows(app.standby, "TABLE offers ORDER BY id")
+    await app.sql(app.writer, default)
+    await app.write("DELETE FROM offers")
+    await app.until(partial(is_adopted, app), 180)
+    assert served == [(1,), (3,)]
+
+
+async def test_a_restore_that_could_not_add_a_cascade_is_not_served(app):
+    async def is_named():
+        with pytest.raises(guard.Unavailable) as raised:
+            await opened.expect_read(connection)
+        return "left parts without its constraint parts_id_fkey" in f"{raised.value} {raised.value.__cause__}"
+
+    cascade = "ALTER TABLE parts ADD FOREIGN KEY (id) REFERENCES once ON DELETE CASCADE"
+    await app.everywhere(f"CREATE TABLE parts (id int PRIMARY KEY); {cascade}")
+    app.configure('\n[adopt]\ntables = ["once", "parts"]\n')
+    await app.until(partial(is_adopted, app), 180)
+    dump = await asyncio.to_thread(run, app, app.standby, "pg_dump", "-Fc")
+    async with app.guard(app.standby) as opened, app.connect(app.standby) as connection:
+        with pytest.raises(subprocess.CalledProcessError):
+            await restore(app, app.standby, dump.replace(b"REFERENCES public.once(id)", b"REFERENCES public.none(id)"))
+        await app.until(is_named)
+        await app.sql(app.standby, "SELECT siteswitch_tables.note_storage()")  # No round of the auditors excuses it.
+        assert await is_named()
+    await app.sql(app.standby, cascade)
+    await app.until(partial(serves, app, app.standby))

@@ -31,7 +31,7 @@ pytestmark = pytest.mark.bare
 OPTIONS = {"pages": 200, "media": 20, "web": 2}
 SITES = ("east", "west")
 HARNESS = ("keeper", "auditor", "scribe", "controller", "relay")
-RELEASES = ["0.3.0", "0.4.0", "0.5.0", "0.6.0"]
+RELEASES = ["0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.6.1"]
 PATHS = ["/media/Film", *(f"/pages/{title}" for title in ("Kept", "Deleted", "Restored", "Contested"))]
 ADOPTED = '\n[adopt]\ntables = ["accounts"]\n'
 

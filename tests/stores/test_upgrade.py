@@ -77,6 +77,20 @@ async def main():
 asyncio.run(main())
 """
 
+OLD_ADOPTION = """
+import asyncio, sys
+from siteswitch.config import RowsConfig, Secret
+from siteswitch.stores.postgres import PostgresCasebook, PostgresRows
+
+async def main():
+    config = RowsConfig(primary=sys.argv[1], password=Secret(sys.argv[2]))
+    await (rows := PostgresRows(config)).install(2)
+    await PostgresCasebook(config).install()
+    await rows.tables.install()
+
+asyncio.run(main())
+"""
+
 SHAPE = """
     SELECT pg_get_functiondef(oid) FROM pg_proc WHERE pronamespace::regnamespace::text LIKE 'siteswitch%'
     UNION SELECT concat_ws(' ', attrelid::regclass, attname, atttypid::regtype, attnotnull, pg_get_viewdef(attrelid),
@@ -85,6 +99,7 @@ SHAPE = """
           WHERE relnamespace::regnamespace::text LIKE 'siteswitch%' AND attnum > 0 AND NOT attisdropped
     UNION SELECT indexdef FROM pg_indexes WHERE schemaname LIKE 'siteswitch%'
     UNION SELECT pg_get_triggerdef(oid) || tgenabled::text FROM pg_trigger WHERE NOT tgisinternal
+    UNION SELECT concat_ws(' ', evtname, evtevent, evtfoid::regproc, evtenabled, evttags) FROM pg_event_trigger
     UNION SELECT concat_ws(' ', tablename, attnames, rowfilter) FROM pg_publication_tables"""
 
 
@@ -138,6 +153,23 @@ async def test_released_data_opens_whole_though_the_released_code_writes_until_i
     # Functions that only the released code calls stay, and so do the sequences of its pulse.
     left = {part for part in upgraded - fresh if not part.startswith("CREATE OR REPLACE FUNCTION")}
     assert {part for part in left if "pulse" not in part} == set()
+    await asyncio.gather(rows.close(), casebook.close(), database.close())
+
+
+@pytest.mark.parametrize("release", ["0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.6.1"])
+async def test_each_release_s_schemas_are_upgraded_to_what_a_new_install_has(empty, releases, release):
+    command = [sys.executable, "-c", OLD_ADOPTION, empty.primary, empty.password.reveal()]
+    await asyncio.to_thread(subprocess.run, command, env=releases(release), check=True)
+    rows, casebook = PostgresRows(empty), PostgresCasebook(empty)
+    database = Database(empty.primary, empty.password, "public")
+    await rows.install(2)
+    await casebook.install()
+    upgraded = await shape(empty)
+    await database.fetch("DROP SCHEMA siteswitch, siteswitch_casebook, siteswitch_tables CASCADE")
+    await rows.install(2)
+    await casebook.install()
+    await rows.tables.install()
+    assert await shape(empty) - upgraded == set(), "a change to a table, type or trigger needs a file in sql/migrations"
     await asyncio.gather(rows.close(), casebook.close(), database.close())
 
 

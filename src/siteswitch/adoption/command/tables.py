@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any
 
-from siteswitch.adoption.command import rewrites
+from siteswitch.adoption.command import lineages, rewrites
 from siteswitch.adoption.command.checks import chosen_tables
 from siteswitch.adoption.command.job import LOCK_S, Job, Refusal, patiently
 from siteswitch.adoption.connections import transactions
@@ -105,6 +105,7 @@ async def plan(job: Job, *, overwrite_standby: bool, adding_keys: bool = False) 
                 f"{writer} began to write as the primary key of {name} changed. Switch back to {standby} first."
             )
     await rewrites.check(job, [TABLE + name for name in chosen[writer]])
+    await lineages.expect_alike(job, [TABLE + name for name in chosen[writer]])
     begins_any = not all(any(known(site, name, "is_complete") for site in adopted) for name in chosen[writer])
     return Plan(chosen, from_writer, from_writer if overwrite_standby else set(), begins_any)
 
@@ -146,6 +147,7 @@ async def adopt(job: Job, plan: Plan) -> None:
                 await patiently(partial(tables.mark_whole, kind))
                 await patiently(partial(tables.mark_verified, kind, described[site][kind], compared_at))
             unverified.remove(name)
+    await lineages.settle(job, [TABLE + name for name in chosen[writer].keys() - unverified], compared_at)
     for tables in () if unverified else job.sites.values():
         await patiently(tables.mark_compared)
     await job.publish(raised=False)

@@ -32,6 +32,7 @@ async def distrust_migrated(site: Site, state: State) -> None:
         await tables.call("distrust_rekeyed", [kind for kind, rekeyed in changed.items() if rekeyed])
         await tables.distrust_drafts(list(changed), site.config.adopt.patterns)
         await tables.drop_drafts()
+        await tables.distrust_misplaced()  # Only now, since a draft is put back by its columns' names.
         await tables.call("take_numbers", json.dumps(state.adoptions.numbers))
 
 

@@ -40,6 +40,7 @@ _SCRIPTS = (
     "generated",
     "checks",
     "sequences",
+    "rules",
     "watching",
     "capture",
     "locks",
@@ -47,11 +48,13 @@ _SCRIPTS = (
     "placing",
     "drafts",
     "carrying",
+    "lineage",
     "rewrites",
     "adopt",
     "replaying",
     "releasing",
     "altering",
+    "defining",
     "grants",
 )
 # These functions run in the application's sessions too, whose settings must change no value's text, nor the SQL.
@@ -158,6 +161,23 @@ class Change(Struct, frozen=True):
     """The table's afterwards, in the database that made it."""
     rewritten: bool
     """By this change, or by an earlier one that `adopt` had not taken in."""
+
+
+class Lineage(Struct, frozen=True):
+    """Which column each of a table's names means at one site."""
+
+    since: Version
+    origins: dict[str, str]
+    traded: bool
+    """A name has passed from one column to another."""
+    excusable: bool
+    """That was in a migration whose second run will be known for one."""
+
+    def differences(self, other: "Lineage") -> list[str]:
+        """The names that mean another column there, after a trade at either site."""
+        if self.since != other.since or not (self.traded or other.traded):
+            return []
+        return sorted(name for name, origin in self.origins.items() if other.origins.get(name, origin) != origin)
 
 
 class Tables:
@@ -417,6 +437,18 @@ class Tables:
         return {
             kind: Description(text, rekeyed, bool(unwatched), *rest) for kind, text, rekeyed, unwatched, *rest in rows
         }
+
+    async def lineages(self) -> dict[str, Lineage]:
+        """By kind. A schema that is yet to be upgraded has none."""
+        if not await self.database.value(f"SELECT to_regproc('{_SCHEMA}.lineage_report') IS NOT NULL"):
+            return {}
+        rows = await self.database.fetch(f"SELECT * FROM {_SCHEMA}.lineage_report()", timeout_s=6 * TIMEOUT_S)
+        return {kind: Lineage(since, json.loads(origins), *rest) for kind, since, origins, *rest in rows}
+
+    async def distrust_misplaced(self) -> None:
+        """A schema that is yet to be upgraded noted none."""
+        if await self.database.value(f"SELECT to_regclass('{_SCHEMA}.lineages') IS NOT NULL"):
+            await self.call("distrust_misplaced")
 
     async def forgotten_changes(self) -> dict[str, list[Change]]:
         return await self._changes("forgotten_changes()")

@@ -11,6 +11,9 @@ _ANSWER_S = 3.0
 _LEFT_OPEN_S = 900.0
 _PUBLISHES = """SELECT EXISTS (SELECT FROM pg_publication p JOIN pg_publication_rel r ON r.prpubid = p.oid
                                WHERE pubname = 'siteswitch' AND pubinsert AND prrelid = to_regclass('revisions'))"""
+_GRANT_FOR_TRIGGERS = """SELECT format('ALTER ROLE %I SUPERUSER', current_user)
+                         FROM pg_roles WHERE rolname = current_user AND NOT rolsuper
+                         AND NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'siteswitch_dropped')"""
 _WAITING = " If Patroni holds it back for want of its peer, see the manual's stores.md, under Patroni."
 
 
@@ -45,6 +48,8 @@ async def _settings(primary: Database) -> list[Problem]:
             found.append(Problem(primary.name, "Rows are not replicating from the other site.", fix))
         for schema in await primary.outdated("siteswitch", "siteswitch_casebook", "siteswitch_tables"):
             fix = "Run this release's auditors at this site, which upgrade it. If it stays so, their log says why."
+            if schema == "siteswitch_tables" and (grant := await primary.value(_GRANT_FOR_TRIGGERS)):
+                fix = f"Its upgrade makes event triggers. Have a superuser run `{grant}`, and undo that afterwards."
             found.append(Problem(primary.name, f"The schema {schema} is as an earlier release left it.", fix))
         found += [Problem(primary.name, *row) for row in await primary.fetch(script("connections"))]
         found += [Problem(primary.name, *row) for row in await primary.fetch(script("horizon"), _LEFT_OPEN_S)]

@@ -86,9 +86,6 @@ BEGIN
             RETURN;
         END IF;
     END IF;
-    IF current_setting('application_name') = 'pg_restore' AND to_regclass('siteswitch_tables.adopted') IS NOT NULL THEN
-        PERFORM watch_restore(TG_EVENT);
-    END IF;
     IF TG_EVENT = 'ddl_command_start' THEN
         PERFORM yield_added_keys() WHERE may_get_key;
         PERFORM set_config('siteswitch.columns', coalesce(jsonb_agg(c), '[]')::text, true) FROM watched_columns() c;
@@ -118,6 +115,7 @@ BEGIN
     IF current_setting('siteswitch.gateway', true) = 'off' THEN
         PERFORM note_drafted_columns(relation) FROM unnest(reshaped) relation;
     END IF;
+    PERFORM extend_lineage(relation) FROM unnest(reshaped) relation;
     PERFORM follow_columns(relation, relation = ANY (renamed)) FROM unnest(reshaped) relation;
     PERFORM restore_added_keys() WHERE may_get_key;
 END $$;
@@ -202,7 +200,8 @@ BEGIN
     -- A site that has become the writer since has written its own rows in later epochs, without the change.
     SELECT min((body->>'first')::bigint), CASE WHEN (SELECT writable FROM fence) THEN (max(version) >> 43) + 1 << 43 END
     INTO since, below FROM arrived_changes(9223372036854775807) WHERE renamed AND kind = of_kind;
-    IF renamed AND since IS NULL THEN  -- `adopt` takes in a change at once if it has left the columns' names as they were.
+    -- `adopt` takes in a change at once if it has left the columns' names as they were, unless it has traded them.
+    IF renamed AND since IS NULL AND NOT has_traded(of) THEN
         SELECT 0, (verified->>'followed_below')::bigint INTO since, below FROM adopted, fence
         WHERE kind = of_kind AND (NOT writable OR verified->>'followed_below' IS NOT NULL);
     END IF;

@@ -22,11 +22,27 @@ BEGIN
         WHERE provolatile <> 'i' OR p.oid >= 16384 AND lanname NOT IN ('c', 'internal'));
 END $$;
 
+-- Only ever locked: in SHARE mode by a command that adds code, and in ROW EXCLUSIVE mode by a statement that relies on there
+-- being none. Those modes conflict with each other, and neither with itself. See `lock_if_adding_code`.
+CREATE TABLE code_lock ();
+
+-- It never waits, since a statement that fails to get the lock can run confined.
+CREATE FUNCTION holds_off_new_code() RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+    LOCK code_lock IN ROW EXCLUSIVE MODE NOWAIT;
+    RETURN true;
+EXCEPTION WHEN lock_not_available THEN
+    RETURN false;
+END $$;
+
 -- The planner evaluates what is constant in the expressions of a table's indexes and statistics, and of its children's.
 CREATE FUNCTION reading_runs_code(of regclass) RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM take_rights(of);
     EXECUTE format('LOCK ONLY %s IN ACCESS SHARE MODE', of);
+    IF NOT holds_off_new_code() THEN  -- It comes first, so that the catalog is read in a later snapshot.
+        RETURN true;
+    END IF;
     RETURN current_setting('transaction_isolation') <> 'read committed'  -- An older snapshot shows an older catalog.
         OR EXISTS (SELECT FROM pg_index WHERE indrelid = of AND (is_code(indexprs) OR is_code(indpred)))
         OR EXISTS (SELECT FROM pg_statistic_ext WHERE stxrelid = of AND is_code(stxexprs))
@@ -161,6 +177,8 @@ CREATE FUNCTION change_table(
     uses_defaults boolean DEFAULT false
 ) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
+    PERFORM take_rights(of);
+    EXECUTE format('LOCK ONLY %s IN ROW EXCLUSIVE MODE', of);  -- CREATE INDEX CONCURRENTLY waits for this before rows use its index.
     PERFORM FROM run_on(
         ARRAY[of], ARRAY[before, after || ' RETURNING NULL::text, NULL::jsonb'], names, images, coalesce(settings, '{}'),
         writing_runs_code(of) OR uses_defaults OR current_setting('session_replication_role') <> 'replica');

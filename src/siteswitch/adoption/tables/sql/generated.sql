@@ -36,6 +36,13 @@ BEGIN
     END IF;
 END $$;
 
+-- Such a row is not as the writer committed it, so the site serves no table until it is, or has been given up on.
+CREATE FUNCTION has_miscomputed() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN EXISTS (SELECT FROM unplaced u WHERE problem LIKE 'its generated column %'
+                   AND NOT EXISTS (SELECT FROM waived w WHERE (w.kind, w.name) = (u.kind, u.name) OFFSET 0));
+END $$;
+
 -- At the writer, those of these rows that have a generated value of which their heads carry no digest, as after a migration
 -- has computed it. A row that is listed as not fitting is left out, since its value here is not the committed one.
 CREATE FUNCTION undigested(of_kind text, names text[]) RETURNS SETOF text LANGUAGE plpgsql AS $$
@@ -76,4 +83,38 @@ BEGIN
     PERFORM put_rows(of, array_agg(name), array_agg(image), array_agg(carried || jsonb_build_object(
         'siteswitch.unchanged', ARRAY(SELECT s FROM unnest(sources) s WHERE NOT again->name ? s))))
     FROM unnest(names, images, settings) r (name, image, carried) WHERE again ? name HAVING count(*) > 0;
+END $$;
+
+-- The functions that adopted tables' stored columns are computed with, each with a digest of its definition.
+CREATE FUNCTION generating_functions(OUT function oid, OUT relation regclass, OUT name text, OUT digest text)
+RETURNS SETOF record LANGUAGE sql STABLE AS $$
+    SELECT refobjid, tgrelid, attname, md5(pg_get_functiondef(refobjid))
+    FROM pg_trigger JOIN pg_attribute ON attrelid = tgrelid JOIN pg_attrdef d ON (adrelid, adnum) = (attrelid, attnum)
+    JOIN pg_depend ON (classid, objid, refclassid) = (d.tableoid, d.oid, 'pg_proc'::regclass)
+    WHERE tgname = 'siteswitch_insert' AND position('\000t\000'::bytea IN tgargs) > 0 AND attgenerated = 's'
+$$;
+
+CREATE FUNCTION note_generating_functions() RETURNS void LANGUAGE sql AS $$
+    SELECT set_config('siteswitch.generating', ARRAY(SELECT digest FROM generating_functions())::text, true)
+$$;
+
+-- The sites would replace such a function at different points in the stream of rows, and older rows would keep values
+-- that neither could compute again. A definition that changes nothing passes, since some tools repeat theirs at each run.
+CREATE FUNCTION expect_same_generating_functions() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    replaced record;
+BEGIN
+    IF NOT EXISTS (SELECT FROM pg_event_trigger_ddl_commands() c JOIN pg_depend d ON (refclassid, refobjid) = (c.classid, c.objid)
+                   WHERE d.classid = 'pg_attrdef'::regclass)
+    THEN
+        RETURN;
+    END IF;
+    SELECT g.* INTO replaced FROM pg_event_trigger_ddl_commands() JOIN generating_functions() g ON function = objid
+    WHERE strpos(coalesce(current_setting('siteswitch.generating', true), ''), digest) = 0;
+    IF FOUND THEN
+        RAISE insufficient_privilege USING
+            MESSAGE = format('siteswitch refuses to replace %s: the generated column %s of %s would differ between the sites',
+                             replaced.function::regprocedure, replaced.name, replaced.relation),
+            HINT = 'Make a function with another name. Give it to the column with SET EXPRESSION, or add the column anew.';
+    END IF;
 END $$;

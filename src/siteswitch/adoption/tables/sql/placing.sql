@@ -297,6 +297,7 @@ BEGIN
             enabling := silence(of);
             WITH tried AS (DELETE FROM unplaced u USING unnest(names) n WHERE (u.kind, u.name) = (of_kind, n) RETURNING u.*)
             SELECT array_agg(state ORDER BY name) INTO states_before FROM tried;
+            PERFORM note_misplaced(of_kind, names);
             images := with_new_names(of, ARRAY(SELECT initials || (SELECT head_image(of_kind, name)) FROM unnest(names) name));
             IF (SELECT whole AND NOT copied FROM adopted WHERE kind = of_kind) THEN
                 images := ARRAY(
@@ -444,9 +445,10 @@ BEGIN
     -- `pg_restore --clean` drops these first, and the heads then move without the tables.
     IF (SELECT count(*) < 2 FROM pg_trigger
         WHERE (tgrelid, tgname) IN ((to_regclass('siteswitch.heads'), 'siteswitch_tables'), (to_regclass('siteswitch_tables.pending'), 'finish')))
-        OR is_half_restored()
     THEN
         RAISE 'it lacks a trigger that places rows, as when a restore is under way or broke off. Finish the restore, or repeat it';
+    ELSIF is_half_restored() THEN
+        RAISE '%', unfinished_restore();
     END IF;
     unapplied := ARRAY(
         SELECT v FROM unnest(keys, versions) d (k, v)
@@ -467,6 +469,11 @@ BEGIN
     gaps := gaps OR (SELECT writable FROM fence) IS TRUE AND EXISTS (
         SELECT FROM unplaced u WHERE u.problem LIKE '%, or has it under another name'
         AND NOT EXISTS (SELECT FROM waived w WHERE (w.kind, w.name) = (u.kind, u.name) OFFSET 0));
+    gaps := gaps OR has_miscomputed();
+    IF misnamed_columns() IS NOT NULL THEN
+        problem := misnamed_columns();
+        gaps := true;
+    END IF;
     IF EXISTS (SELECT FROM adopted WHERE enforced AND verified->>'table' <> relation::oid::text
                AND EXISTS (SELECT FROM pg_class WHERE oid = relation OFFSET 0))
     THEN

@@ -18,6 +18,7 @@ CREATE FUNCTION unnoted_changes(kinds text[], carried boolean, OUT kind text, OU
 LANGUAGE sql STABLE WITH SETTINGS AS $$
     SELECT kind, made || jsonb_build_object('first', latest_version() + 1, 'carried', carried,
                                             'rewritten', refiled OR flagged AND NOT verified @> '{"unwatched": true}')
+                      || coalesce(noted_lineage(relation), '{}')
     FROM adopted, description(relation) present,
          jsonb_build_object('file', present->'storage'->'file', 'columns', present->'columns') made,
          LATERAL (SELECT verified->'storage'->'file' <> made->'file', verified @> '{"rewritten_columns": true}'

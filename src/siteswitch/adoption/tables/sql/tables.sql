@@ -87,6 +87,7 @@ CREATE TABLE unplaced (
 CREATE INDEX ON unplaced (tried);
 CREATE INDEX ON unplaced (state, tried);
 CREATE INDEX unplaced_outdated ON unplaced (kind, name) WHERE problem LIKE '%, or has it under another name';
+CREATE INDEX unplaced_miscomputed ON unplaced (kind, name) WHERE problem LIKE 'its generated column %';
 
 -- The tables that a migration has altered or filled at the standby, since `adopt` last compared them. See drafts.sql.
 CREATE TABLE drafted (

@@ -22,10 +22,6 @@ BEGIN
         SELECT jsonb_build_object(
             'shape', md5(of::text || THE SHAPE::text), 'policies', md5(THE POLICIES::text), 'key', c.key, 'table', t.oid,
             'columns', c.numbers, 'key_columns', c.key_numbers,
-            'rules', ARRAY(SELECT tgname::text FROM pg_trigger WHERE tgrelid = of AND NOT tgisinternal
-                           UNION SELECT indexrelid::regclass::text FROM pg_index WHERE indrelid = of AND indisunique
-                           EXCEPT SELECT conindid::regclass::text FROM pg_constraint WHERE conrelid = of AND contype <> 'f'
-                           ORDER BY 1),
             'cascades_from', ARRAY(SELECT confrelid::regclass::text FROM pg_constraint WHERE conrelid = of
                                    AND confdeltype IN ('c', 'n', 'd')),
             'follows', ARRAY(SELECT jsonb_build_object('parent', confrelid::regclass::text, 'key', attname)
@@ -62,23 +58,26 @@ FROM adopted, description(relation) present, is_rewritten(verified, present, 'ke
 WHERE enforced AND relation IS NOT NULL;
 
 -- `pg_restore` goes on when a table's COPY fails, and that table then has none of the dump's rows. So a restored table
--- that lacks one of its oldest rows gets them all again from their heads. One that has changed is left to `adopt`.
+-- that lacks one of its oldest rows gets them all again from their heads. So does an empty one whose rows have other names.
 -- It gives up a lock sooner than another restore would find a deadlock.
 CREATE FUNCTION refill_if_emptied(of_kind text) RETURNS void LANGUAGE plpgsql SET lock_timeout = '200ms' AS $$
 DECLARE
     low bytea := key_of(of_kind, '');
     high bytea := convert_to(of_kind, 'UTF8') || '\x01'::bytea;
-    oldest text[];
+    emptied boolean;
 BEGIN
-    IF (SELECT whole AND NOT changed FROM adopted JOIN changes USING (kind) WHERE kind = of_kind) IS NOT TRUE THEN
+    IF NOT (SELECT whole FROM adopted WHERE kind = of_kind) THEN
         RETURN;
+    ELSIF (SELECT rekeyed FROM changes WHERE kind = of_kind) THEN
+        emptied := NOT holds_rows(relation_of(of_kind));
+    ELSE
+        emptied := array_position(images(relation_of(of_kind), ARRAY(
+            SELECT name_in(key)
+            FROM (SELECT key, version FROM heads WHERE key > low AND key < high AND NOT deleted ORDER BY key LIMIT 100000) h
+            WHERE NOT EXISTS (SELECT FROM unplaced u WHERE (u.kind, u.name) = (of_kind, name_in(key)))
+            ORDER BY version LIMIT 100)), NULL) > 0;
     END IF;
-    oldest := ARRAY(
-        SELECT name_in(key)
-        FROM (SELECT key, version FROM heads WHERE key > low AND key < high AND NOT deleted ORDER BY key LIMIT 100000) h
-        WHERE NOT EXISTS (SELECT FROM unplaced u WHERE (u.kind, u.name) = (of_kind, name_in(key)))
-        ORDER BY version LIMIT 100);
-    IF array_position(images(relation_of(of_kind), oldest), NULL) > 0 THEN
+    IF emptied THEN
         PERFORM pg_advisory_xact_lock(21335, -20);
         INSERT INTO unplaced SELECT of_kind, name_in(key), 'a restore left it out', 'absent'
         FROM heads WHERE key > low AND key < high AND NOT deleted ON CONFLICT ON CONSTRAINT unplaced_pkey DO NOTHING;
@@ -93,9 +92,13 @@ DECLARE
     c record;
     noted jsonb;
 BEGIN
+    PERFORM tend_rules();
+    DELETE FROM lineages l WHERE NOT EXISTS (SELECT FROM adopted a WHERE a.relation = l.relation) AND has_event_triggers();
+    IF is_half_restored() THEN  -- A description must not take in what a restore has dropped.
+        RETURN;
+    END IF;
     FOR c IN SELECT * FROM adopted, description(relation) present WHERE enforced AND present IS NOT NULL LOOP
         IF c.verified->'table' <> c.present->'table' THEN  -- It has been restored, and is not served until it is noted.
-            CONTINUE WHEN hosts_a_restore() OR is_half_restored();
             PERFORM refill_if_emptied(c.kind);
         END IF;
         IF c.verified IS NULL THEN
@@ -112,14 +115,8 @@ BEGIN
                 'rewritten_columns', is_rewritten(c.verified, c.present, 'columns'),
                 'rewritten_key_columns', is_rewritten(c.verified, c.present, 'key_columns'));
         END IF;
-        noted := noted || (SELECT jsonb_object_agg(part, coalesce(c.verified->part, c.present->part))
-                           FROM unnest('{policies,rules,cascades_from,follows}'::text[]) part);
-        IF is_stripped(c.relation, c.verified) THEN
-            noted := noted || jsonb_build_object('stripped', c.verified->'stripped');
-        ELSIF NOT hosts_a_restore() THEN  -- Then whatever has gone was dropped by a migration.
-            noted := noted - 'stripped' || (
-                SELECT jsonb_object_agg(part, c.present->part) FROM unnest('{rules,cascades_from,follows}'::text[]) part);
-        END IF;
+        noted := noted || jsonb_build_object('policies', coalesce(c.verified->'policies', c.present->'policies'),
+                                             'cascades_from', c.present->'cascades_from', 'follows', c.present->'follows');
         IF EXISTS (SELECT FROM unwatched WHERE kind = c.kind) THEN  -- It may be put back with no trace.
             noted := noted || '{"rewritten_columns": true, "unwatched": true}';
         END IF;
@@ -152,52 +149,6 @@ FROM (SELECT substr(kind, 7) AS name FROM adopted
               WHERE relkind IN ('r', 'p') AND name = CASE WHEN nspname = 'public' THEN '' ELSE nspname || '.' END || relname
               OFFSET 0) c;
 
-CREATE FUNCTION hosts_a_restore() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
-BEGIN
-    PERFORM pg_stat_clear_snapshot();
-    RETURN EXISTS (SELECT FROM pg_stat_get_activity(NULL) WHERE application_name = 'pg_restore'
-                   AND datid = (SELECT oid FROM pg_database WHERE datname = current_database()));
-END $$;
-
--- The event triggers call this around each `ALTER TABLE` of `pg_restore`'s own. The constraints that it drops are
--- recorded as `stripped` in the same transaction, so the evidence outlasts a restore that breaks off.
-CREATE FUNCTION watch_restore(event text) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-    present jsonb := (SELECT coalesce(jsonb_agg(jsonb_build_array(kind, conname)), '[]')
-                      FROM adopted JOIN pg_constraint ON conrelid = relation WHERE enforced);
-BEGIN
-    IF event = 'ddl_command_start' THEN
-        PERFORM set_config('siteswitch.constraints', present::text, true);
-    ELSIF event = 'ddl_command_end' THEN
-        UPDATE adopted SET verified = verified || jsonb_build_object('stripped', coalesce(verified->'stripped', '[]') || names)
-        FROM (SELECT value->>0, jsonb_agg(value->1) FROM (
-                  SELECT * FROM jsonb_array_elements(nullif(current_setting('siteswitch.constraints', true), '')::jsonb)
-                  EXCEPT SELECT * FROM jsonb_array_elements(present)) gone GROUP BY 1) g (of_kind, names)
-        WHERE kind = of_kind;
-    END IF;
-END $$;
-
--- Whether the table is there, and still lacks one of those.
-CREATE FUNCTION is_stripped(of regclass, verified jsonb) RETURNS boolean LANGUAGE sql STABLE
-RETURN EXISTS (SELECT FROM pg_class WHERE oid = of) AND EXISTS (
-    SELECT jsonb_array_elements_text(verified->'stripped') EXCEPT SELECT conname::text FROM pg_constraint WHERE conrelid = of);
-
--- `pg_restore --clean` drops the event triggers before any constraint, and makes them last. If its dump lacks them, they
--- see it drop the constraints. They do not fire for the other `rules`, which are laid to it if they go while it is connected.
-CREATE FUNCTION is_half_restored() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
-BEGIN
-    IF (SELECT count(*) < 3 FROM pg_event_trigger
-        WHERE evtname IN ('siteswitch_altering', 'siteswitch_rewriting', 'siteswitch_altered'))
-        OR EXISTS (SELECT FROM adopted WHERE verified ? 'stripped' AND is_stripped(relation, verified))
-    THEN
-        RETURN true;
-    ELSIF NOT hosts_a_restore() THEN
-        RETURN false;
-    END IF;
-    RETURN EXISTS (SELECT FROM changes JOIN adopted USING (kind)
-                   WHERE changed AND (present->'rules' @> (verified->'rules')) IS NOT TRUE);
-END $$;
-
 -- Whether this transaction has taken a value out of one of these columns, which are as a description's `follows` lists them.
 CREATE FUNCTION changes_any(keys jsonb) RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
@@ -227,9 +178,15 @@ BEGIN
     IF FOUND THEN
         RETURN;
     END IF;
-    IF is_half_restored() THEN  -- A cascade may not have run.
-        refusal := 'A restore of this site''s database is under way, or broke off. Finish the restore, or repeat it.';
+    refusal := 'This site''s database takes no commit: ' || unfinished_restore() || '.';  -- A cascade may not have run.
+    IF refusal IS NOT NULL THEN
         RETURN;
+    END IF;
+    IF EXISTS (SELECT FROM pending WHERE xid = pg_current_xact_id() AND what = 'changed') AND (SELECT writable FROM fence) THEN
+        refusal := 'This site''s tables take no change: ' || misnamed_columns() || '.';
+        IF refusal IS NOT NULL THEN
+            RETURN;
+        END IF;
     END IF;
     SELECT reason || '.' INTO refusal FROM remade;  -- The transaction may have read it.
     IF FOUND THEN

@@ -16,7 +16,10 @@ BEGIN
             SELECT abs(life) = siteswitch.life_number() INTO admitted FROM siteswitch.store_states WHERE store = 'rows';
         EXCEPTION WHEN invalid_schema_name OR undefined_table OR undefined_function THEN
         END;
-        IF admitted IS NOT TRUE THEN
+        -- A restore makes the event triggers last. So if they are newer than the heads, the one that made those has ended.
+        IF admitted IS NOT TRUE AND NOT EXISTS (
+            SELECT FROM pg_event_trigger WHERE evtname = 'siteswitch_altered' AND oid > to_regclass('siteswitch.heads')::oid)
+        THEN
             RAISE 'pg_restore is at work in it';
         END IF;
     END IF;

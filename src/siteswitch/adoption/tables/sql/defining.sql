@@ -1,0 +1,46 @@
+-- The event triggers for definitions other than a table's columns, which altering.sql watches.
+--
+-- They fire for every object of the database. So they read only the catalogs until a command is known to bear on an
+-- adopted table, and do nothing amid a restore that has dropped any of the event triggers.
+
+-- These commands can give a table code, and take no lock on it that conflicts with a read's. So each commits under a lock
+-- that `reading_runs_code` must get as well: a statement that is not confined finds the catalog as its planner will.
+CREATE FUNCTION lock_if_adding_code(tag text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    IF tag IN ('CREATE STATISTICS', 'CREATE CAST', 'ALTER DOMAIN', 'ALTER TYPE', 'CREATE FOREIGN TABLE', 'ALTER FOREIGN TABLE')
+        OR tag = 'CREATE INDEX' AND EXISTS (
+            SELECT FROM pg_event_trigger_ddl_commands() JOIN pg_index ON indexrelid = objid JOIN pg_class t ON t.oid = indrelid
+            WHERE relpersistence <> 't' AND (is_code(indexprs) OR is_code(indpred)))
+    THEN
+        LOCK code_lock IN SHARE MODE;
+    END IF;
+END $$;
+
+CREATE FUNCTION watch_defining() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
+BEGIN
+    IF NOT has_event_triggers() THEN
+        RETURN;
+    ELSIF TG_EVENT = 'ddl_command_start' THEN
+        PERFORM note_generating_functions();
+    ELSIF TG_EVENT = 'sql_drop' THEN
+        PERFORM unlist_dropped_rules() WHERE EXISTS (
+            SELECT FROM pg_event_trigger_dropped_objects()
+            WHERE object_type IN ('table constraint', 'index', 'trigger', 'policy', 'rule') AND NOT is_temporary);
+    ELSIF TG_TAG = 'CREATE FUNCTION' THEN
+        PERFORM expect_same_generating_functions();
+    ELSE
+        PERFORM lock_if_adding_code(TG_TAG);
+        PERFORM list_defined_rules();
+    END IF;
+END $$;
+
+-- The first is not enabled always, so that a confined statement, which makes a function of its own, does not pay for it.
+CREATE EVENT TRIGGER siteswitch_defining ON ddl_command_start
+WHEN TAG IN ('CREATE FUNCTION') EXECUTE FUNCTION watch_defining();
+CREATE EVENT TRIGGER siteswitch_defined ON ddl_command_end WHEN TAG IN (
+    'ALTER TABLE', 'CREATE INDEX', 'ALTER INDEX', 'CREATE TRIGGER', 'ALTER TRIGGER', 'CREATE POLICY', 'ALTER POLICY',
+    'CREATE RULE', 'ALTER RULE', 'CREATE FUNCTION', 'CREATE STATISTICS', 'CREATE CAST', 'ALTER DOMAIN', 'ALTER TYPE',
+    'CREATE FOREIGN TABLE', 'ALTER FOREIGN TABLE') EXECUTE FUNCTION watch_defining();
+CREATE EVENT TRIGGER siteswitch_dropped ON sql_drop EXECUTE FUNCTION watch_defining();
+ALTER EVENT TRIGGER siteswitch_defined ENABLE ALWAYS;
+ALTER EVENT TRIGGER siteswitch_dropped ENABLE ALWAYS;

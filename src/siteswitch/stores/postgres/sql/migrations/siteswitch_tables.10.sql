@@ -1,0 +1,5 @@
+DROP TABLE IF EXISTS lineages;  -- It outlasts `pg_restore --clean` of an earlier dump.
+CREATE TABLE lineages (
+    relation regclass PRIMARY KEY, since bigint NOT NULL DEFAULT 0, history jsonb[] NOT NULL DEFAULT '{}',
+    traded boolean NOT NULL DEFAULT false, misplaced boolean NOT NULL DEFAULT false, excused boolean NOT NULL DEFAULT false);
+CREATE INDEX IF NOT EXISTS unplaced_miscomputed ON unplaced (kind, name) WHERE problem LIKE 'its generated column %';
