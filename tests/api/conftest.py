@@ -108,6 +108,9 @@ class ScriptedDesk:
     async def missing_links(self, keys):
         return {}
 
+    async def dead_links(self, keys):
+        return {}
+
     async def report(self, operation, without=()):
         """It keeps its counts, as a casebook does. Counting a large report at each refresh would starve the server."""
         if self._counted != self.lines:

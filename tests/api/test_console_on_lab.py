@@ -1,6 +1,8 @@
 import pytest
 from playwright.sync_api import expect
 
+from siteswitch_lab.waiting import wait_for
+
 pytestmark = pytest.mark.bare
 
 
@@ -89,3 +91,28 @@ def test_the_console_says_which_writes_are_taken(lab_with_one_web, page):
 
     lab.kill(*(node.name for node in lab.nodes("east", "web")))
     says("Writes are down")
+
+
+@pytest.fixture
+def small_lab(make_lab):
+    return make_lab(web=1, content=False)
+
+
+def test_a_give_up_says_what_it_would_remove_and_which_pages_it_leaves_with_a_dead_link(small_lab, page):
+    lab = small_lab
+    east, west = (lab.urls(site)[0] for site in ("east", "west"))
+    lab.stall("blobs")
+    assert page.request.put(f"{east}/media/Map", data=b"bytes").status == 201
+    assert page.request.put(f"{east}/pages/Atlantis", data={"text": "text", "media": ["Map"]}).status == 201
+    wait_for(lab.folder, "the row", lambda: page.request.get(f"{west}/pages/Atlantis").status != 404)
+    lab.kill("east")
+    assert lab.run("failover", "--to", "west")[0] == 0
+    [controller] = lab.config().places["west"].controllers.values()
+    page.goto(f"https://{controller.http}/#token={lab.info()['tokens']['operator']}")
+    page.get_by_role("link", name="Report").click()
+    page.get_by_role("button", name="Give up on east").click(timeout=60_000)
+    expect(page.get_by_role("dialog")).to_contain_text("Up to 2 keys would be rolled back, removed", timeout=60_000)
+    page.get_by_role("button", name="Cancel").click()
+    confirm(page, "Give up on east", "east")
+    expect(page.get_by_role("row", name="Atlantis")).to_contain_text("dead link to media Map", timeout=60_000)
+    assert page.request.get(f"{west}/pages/Atlantis").status == 200

@@ -38,11 +38,10 @@ async def conflicts(call: Call, query: ConflictsQuery) -> Conflicts:
     await expect_writers_records(call)
     silent = await call.desk.silent_shards() if query.partial else []
     lines = await call.desk.findings(
-        None, ["conflict"], after=cursor_from(query.after), limit=query.limit, without=silent
+        None, ["conflict"], after=cursor_from(query.after), limit=query.limit + 1, without=silent
     )
-    return Conflicts(
-        [*map(views.Finding.of, lines)], cursor_after(lines[-1]) if len(lines) >= query.limit else None, silent
-    )
+    shown = lines[: query.limit]
+    return Conflicts([*map(views.Finding.of, shown)], cursor_after(shown[-1]) if lines != shown else None, silent)
 
 
 class ConflictQuery(KeyQuery):

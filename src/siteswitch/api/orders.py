@@ -29,12 +29,14 @@ class Resolve(KeyQuery):
     version: str | None = None
     expect_version: str | None = None
     why: str = ""
+    dry_run: bool = False
 
 
 async def _resolve(call: Call, body: Resolve) -> web.Response:
     key, version = call.key(body.kind, body.key), version_from(body.version)
     expected = version_from(body.expect_version)
-    order = operations.Resolve(key, body.keep, version, UNSET if expected is None else expected, why=body.why)
+    given = UNSET if expected is None else expected
+    order = operations.Resolve(key, body.keep, version, given, why=body.why, dry_run=body.dry_run)
     return await _order(call, order)
 
 

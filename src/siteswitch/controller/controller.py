@@ -38,7 +38,7 @@ from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import persist, repeat
 from siteswitch.scrub.scrubber import is_compared
 from siteswitch.site import Site
-from siteswitch.site.wholeness import broken_links
+from siteswitch.site.wholeness import broken_links, links_given_up
 from siteswitch.stores.base import NotUpgraded, StoreError
 
 _RUNS_KEPT = 200
@@ -306,6 +306,12 @@ class Controller:
                 heads = await self._site.stores.heads(keys)
                 broken = await broken_links(self._site.stores, (link for one in heads.values() for link in one.links))
             return {key: [link.key for link in head.links if link in broken] for key, head in heads.items()}
+        return {}
+
+    async def dead_links(self, keys: Sequence[Key]) -> dict[Key, list[Key]]:
+        with contextlib.suppress(*FAULTS):
+            async with asyncio.timeout(_LINKS_S):
+                return await links_given_up(self._site.stores, keys)
         return {}
 
     async def report(

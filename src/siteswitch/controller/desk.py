@@ -45,6 +45,9 @@ class Desk(Protocol):
     async def missing_links(self, keys: Sequence[Key]) -> dict[Key, list[Key]]:
         """What each of these keys lists, and cannot be served for want of. Empty if the stores do not say in time."""
 
+    async def dead_links(self, keys: Sequence[Key]) -> dict[Key, list[Key]]:
+        """What each of these keys lists that was given up, and is gone. Empty if the stores do not say in time."""
+
     async def report(
         self, operation: str | None, without: Collection[int] = ()
     ) -> tuple[Operation, dict[tuple[str, FindingState], int]] | None:

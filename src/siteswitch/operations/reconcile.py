@@ -100,10 +100,9 @@ async def _rehearse(run: Run, order: operations.Reconcile, repairs: Repairs, *, 
     ending = " What cannot be restored would be given up for good." if order.give_up_on else ""
     if order.give_up_on and left:
         lost = sum(repairs.lost_by_cell.values())
-        ending += (
-            f" That is the latest write of up to {counted(lost, 'key')},"
-            f" and the body or a listed file of up to {counted(left - lost, 'other key')}."
-        )
+        lacking = {"the latest write": lost, "the body or a listed file": left - lost}
+        causes = " and ".join(f"{count:,} for want of {what}" for what, count in lacking.items() if count)
+        ending += f" Up to {counted(left, 'key')} would be rolled back, removed or left with a dead link: {causes}."
     if gone:
         ending += f" Nothing more would be kept for {site.peer_name}, which would have to rejoin."
     if not peer:

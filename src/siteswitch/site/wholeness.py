@@ -127,6 +127,15 @@ async def dead_links(stores: Stores, links: Sequence[Link]) -> set[Link]:
     return {link for link in links if link.version <= ended.get(link.key, 0)}
 
 
+async def links_given_up(stores: Stores, keys: Sequence[Key]) -> dict[Key, list[Key]]:
+    """What each key lists that a give-up has left absent."""
+    heads = await stores.heads(keys)
+    listed = {link.key for head in heads.values() for link in head.links}
+    absent = listed - {key for key, head in (await stores.heads(listed)).items() if not head.deleted}
+    gone = {finding.key for finding in await stores.findings_of(sorted(absent), "given_up")}
+    return {key: [link.key for link in head.links if link.key in gone] for key, head in heads.items()}
+
+
 async def links_to_losses(stores: Stores, absent: Iterable[Link]) -> list[Link]:
     """For keys that are absent or deleted at these versions, links to their lost creations that may yet come back."""
     since = {link.key: link.version for link in absent}

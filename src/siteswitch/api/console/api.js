@@ -29,7 +29,10 @@ async function send(path, query, { timeoutMs = 30_000, headers, ...options } = {
 export const get = async (path, query = {}, timeoutMs) => (await send(path, query, { timeoutMs })).json();
 
 export async function save(path, query, name) {
-  const url = URL.createObjectURL(await (await send(path, query, { timeoutMs: 3_600_000 })).blob());
+  const response = await send(path, query, { timeoutMs: 3_600_000 });
+  const url = URL.createObjectURL(await response.blob().catch(() => {
+    throw new Error("The download broke off, so nothing was saved. The controller's log says why.");
+  }));
   h("a", { href: url, download: name }).click();
   setTimeout(() => URL.revokeObjectURL(url), 60_000);
 }

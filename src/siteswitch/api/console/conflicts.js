@@ -2,12 +2,13 @@
 
 import { get, order, save } from "./api.js";
 import { changedWords, diff } from "./diff.js";
-import { REFRESH_MS, count, every, field, h, inOrder, keyName, loader, moment, notice, plural, put, refresher, visible } from "./dom.js";
+import { REFRESH_MS, count, every, field, h, inOrder, keyName, loader, moment, notice, pause, plural, put, refresher, visible } from "./dom.js";
 import { verdict } from "./operation.js";
 import { silentShards } from "./report.js";
 import { latest } from "./writes.js";
 
 const CONTEXT_LINES = 3;
+const DRY_RUN_MS = 4000;
 const MAX_ROWS = 2000;
 const MAX_MARKED_CHARACTERS = 200_000;
 
@@ -49,10 +50,17 @@ function dataComparison({ current, stranded }) {
   return left === right ? [] : [h("div.fold", "Their data differs"), h("del", visible(left)), h("ins", visible(right))];
 }
 
+/** Only the writer knows every reason, so it is asked by a dry run. If that is slow, the choice is offered. */
+async function refusalToKeep(which, { current_version: expected }) {
+  const asking = order("resolve", { ...which, keep: "stranded", expect_version: expected, dry_run: true }).catch(() => null);
+  const rehearsal = await Promise.race([asking, pause(DRY_RUN_MS)]);
+  return rehearsal?.outcome === "refused" && rehearsal.reason;
+}
+
 export function conflicts(session) {
   const [list, detail] = [h("section.card.choices", { "aria-label": "Conflicts" }), h("div")];
   const isDue = every(REFRESH_MS);
-  let [after, chosen, busy] = [null, null, false];
+  let [after, chosen] = [null, null];
 
   const show = loader(detail, async (which, reason) => {
     // Until this one has loaded, the buttons of the one before must not be there to press.
@@ -61,7 +69,8 @@ export function conflicts(session) {
     const [why, outcome] = [h("input", { maxlength: 1000, value: reason }), h("div", { role: "status", tabindex: -1 })];
     const isNew = conflict.current_version === "0-0";
     const isDeleted = !conflict.current && !isNew;
-    const choices = h("fieldset.actions");
+    const [choices, saving] = [h("fieldset.actions"), h("div")];
+    const refusal = !isDeleted && await refusalToKeep(which, conflict);
     const keep = loader(outcome, async (side) => {
       outcome.focus({ preventScroll: true });
       choices.disabled = true;
@@ -71,20 +80,21 @@ export function conflicts(session) {
       load();
       return [verdict(operation), !choices.hidden && h("button", { onclick: () => show(which, why.value) }, "Compare again")];
     });
-    const download = loader(outcome, () => save("/api/conflict/stranded", which, `stranded-${which.version}-${which.key}`));
+    const download = loader(saving, () => save("/api/conflict/stranded", which, `stranded-${which.version}-${which.key}`));
     put(choices,
       h("button.plain", { onclick: () => download(), disabled: conflict.stranded.deleted }, "Download stranded"),
       h("button", { onclick: () => keep("current") }, "Keep current"),
-      h("button", { onclick: () => keep("stranded"), disabled: isDeleted }, "Keep stranded"));
+      h("button", { onclick: () => keep("stranded"), disabled: isDeleted || Boolean(refusal) }, "Keep stranded"));
     const trails = latest.status?.writer !== session.site;
     return h("section.card",
       h("h2", `${which.kind} `, keyName(which.key)),
       trails && notice("warn", `This is ${session.site}'s copy, which may trail the writer's. A choice is refused if the writer has a later one.`),
       conflict.stranded.deleted && notice("warn", `The stranded write is a delete, and ${conflict.current ? "keeping it deletes the key" : "the key does not exist now"}.`),
       isDeleted && !conflict.stranded.deleted && notice("warn", "This key was deleted since, and a delete is never undone. You can download the stranded copy."),
+      refusal && notice("warn", ["The stranded write cannot be kept now. ", refusal]),
       h("div.diff", h("h3", `${trails ? `At ${session.site}` : "Current"} (${conflict.current_version})`), h("h3", `Stranded (${which.version})`),
         describe(conflict.current, isNew ? "Does not exist" : "Deleted"), describe(conflict.stranded), comparison(conflict), linkComparison(conflict), dataComparison(conflict)),
-      field("Why (for the history)", why), choices, outcome);
+      field("Why (for the history)", why), choices, saving, outcome);
   });
 
   function choice({ kind, key, version, time, actor }) {
@@ -104,8 +114,7 @@ export function conflicts(session) {
   }
 
   const load = refresher(list, async () => {
-    busy = true;
-    const page = await get("/api/conflicts", { after, limit: 50, partial: true }).finally(() => (busy = false));
+    const page = await get("/api/conflicts", { after, limit: 50, partial: true });
     return [[after, page], () => [
       h("h2", "Conflicts"),
       silentShards(page),
@@ -115,7 +124,7 @@ export function conflicts(session) {
       page.next && h("button.plain", { onclick: () => turnTo(page.next) }, "Next 50"),
     ]];
   });
-  const update = () => !busy && isDue() && load();
+  const update = () => load.isIdle() && isDue() && load();
   update();
   return { element: h("div.split", list, detail), update };
 }

@@ -107,14 +107,18 @@ export function loader(element, load) {
   };
 }
 
-/** Like `loader`, for what is loaded again and again. `load` gives the state and the builder that `redraw` takes. */
+/** Like `loader`, for what is loaded again and again. `load` gives the state and the builder that `redraw` takes.
+ * A timer must wait until it `isIdle`, or each of its loads could supersede the last, and none would be shown. */
 export function refresher(element, load) {
-  let latest = 0;
-  return async (...args) => {
+  let [latest, shown] = [0, 0];
+  async function refresh(...args) {
     const mine = ++latest;
     const [state, build] = await showingDelay(element, load(...args), () => !drawn.has(element)).catch((error) => [error.message, () => notice("bad", error.message)]);
-    if (mine === latest) redraw(element, state, build);
-  };
+    if (mine !== latest) return;
+    shown = mine;
+    redraw(element, state, build);
+  }
+  return Object.assign(refresh, { isIdle: () => shown === latest });
 }
 
 /** An operation can begin and end between two polls of the status, so lists are also loaded at this interval. */

@@ -5,7 +5,7 @@ import { badge, count, duration, h, notice, plural, put, redraw } from "./dom.js
 import { progress } from "./operation.js";
 import { orderButton } from "./orders.js";
 import { plot } from "./plot.js";
-import { aboutWrites } from "./writes.js";
+import { aboutWrites, isCutOff } from "./writes.js";
 
 const SLOW_SECONDS = 5;
 const SHOWN = 3; // Of a site's problems, and of its warnings. Each of many shards may have its own.
@@ -23,7 +23,7 @@ function tiles(session, status) {
   const carried = status?.carried_share == null ? "" : `. The journal carries ${Math.floor(100 * status.carried_share)}% of puts`;
   const { tone, text } = writer ? aboutWrites(status) : { tone: "bad" };
   return [
-    tile("Writer", writer ?? "unknown", `epoch ${epoch ?? "unknown"}${text ? `, ${WRITES[status.writes] ?? "out of reach"}` : ""}`, tone ?? "good"),
+    tile(writer && isCutOff(status) ? "Last known writer" : "Writer", writer ?? "unknown", `epoch ${epoch ?? "unknown"}${text ? `, ${WRITES[status.writes] ?? "out of reach"}` : ""}`, tone ?? "good"),
     tile("A failover now would lose", risk == null ? "unknown" : risk ? `up to ${plural(risk, "key")}` : bare ? "no key" : "nothing",
       bare ? `And all that was written to ${bare}` : risk == null ? "Acknowledged writes may be lost" : `As of this second${carried}`, risk == null || bare ? "warn" : ""),
     tile("Open findings", count(open), conflicts == null ? "conflicts unknown" : plural(conflicts, "conflict"),

@@ -31,8 +31,9 @@ function totals({ operation, type, complete, stores_verified: verified, reason, 
     !complete && notice("bad", reason),
     h(complete && !verified ? "p.notice.warn" : "p", summary[0]),
     h("ul.summary", summary.slice(1).map((line) => h("li", line))),
+    total > 0 && h("h3", "What was found, before any repair"),
     h("div.counts", Object.entries(FINDINGS).map(([name, meaning]) =>
-      h(counts[name] ? "div" : "div.quiet", h("strong", count(counts[name] ?? 0)), words(name), h("span.quiet", meaning)))),
+      counts[name] > 0 && h("div", h("strong", count(counts[name])), words(name), h("span.quiet", meaning)))),
     total > 0 && h("dl", h("dt", "Repair"),
       h("dd", `${count(settled)} of ${count(total)} settled: ${tally(states)}`, meter(settled / total, states.given_up ? "warn" : "good"))));
 }
@@ -42,7 +43,10 @@ function lines(operation) {
   const [search, finding, state] = [h("input", { type: "search", maxlength: 1024 }), choice(Object.keys(FINDINGS)), choice(STATES)];
   const filter = () => ({ operation, search: search.value, finding: finding.value, state: state.value });
   const [list, saving] = [h("div"), h("div")];
-  let starts = [null];
+  // The address's entry in the browser's history keeps the filter, so that Back finds it.
+  const kept = history.state?.operation === operation ? history.state : { search: "", finding: "", state: "", starts: [null] };
+  [search.value, finding.value, state.value] = [kept.search, kept.finding, kept.state];
+  let { starts } = kept;
   let following, typing, failed;
   const number = h("span.quiet");
   // They are never `disabled`, which would drop the focus.
@@ -63,7 +67,7 @@ function lines(operation) {
     if (!isLatest()) return null;
     following = page.next;
     next.ariaDisabled = !following;
-    if (found.length === 0) return [silentShards(page), h("p.quiet", "No lines match.")];
+    if (found.length === 0) return [silentShards(page), h("p.quiet", starts.length > 1 ? "No more lines match." : "No lines match.")];
     return [silentShards(page), table(["Key", "Write", "Version", "Finding", "Stores", "State"], found.map((line) => [
       [keyName(line.key), h("span.quiet", ` ${line.kind}`)],
       [line.time ? `${line.action ?? "made"} ${moment(line.time)}` : line.action ?? "unknown", line.actor && [" by ", keyName(line.actor)]], line.version,
@@ -74,6 +78,7 @@ function lines(operation) {
 
   function go(to) {
     [starts, following] = [to, null];
+    history.replaceState({ ...filter(), starts }, "");
     previous.ariaDisabled = starts.length === 1;
     put(number, `Page ${starts.length}`);
     load();
@@ -87,7 +92,7 @@ function lines(operation) {
   function oninput() {
     offerExports();
     clearTimeout(typing);
-    typing = setTimeout(go, 200, [null]);
+    typing = setTimeout(() => element.isConnected && go([null]), 200);
   }
 
   const exports = h("span.exports");
@@ -111,11 +116,10 @@ function lines(operation) {
 export function report(session, named) {
   const [head, body, actions] = [h("div"), h("div"), h("div.actions")];
   const isDue = every(REFRESH_MS);
-  let shown, drawn, seen, busy;
+  let shown, drawn, seen;
 
   const load = refresher(head, async () => {
-    busy = true;
-    const summary = await get("/api/report", { operation: named }).finally(() => (busy = false));
+    const summary = await get("/api/report", { operation: named });
     if (JSON.stringify(summary) !== drawn || shown?.hasFailed()) shown?.load();
     drawn = JSON.stringify(summary);
     redraw(body, summary.operation, () => summary.operation && (shown = lines(summary.operation)).element);
@@ -125,12 +129,11 @@ export function report(session, named) {
   function update(status) {
     if (!status) return;
     const away = session.sites.filter((site) => site !== status.writer && ["fenced", "unreachable"].includes(status.sites[site].state));
-    const lost = status.open_findings ? away : [];
     const back = away.filter((site) => status.sites[site].state === "fenced");
-    redraw(actions, [lost, back], () => session.mayAct &&
-      [back.map((site) => orderButton("rejoin", site)), orderButton("reconcile"), orderButton("audit"), lost.map((site) => orderButton("giveUp", site))]);
+    redraw(actions, [away, back], () => session.mayAct &&
+      [back.map((site) => orderButton("rejoin", site)), orderButton("reconcile"), orderButton("audit"), away.map((site) => orderButton("giveUp", site))]);
     const now = JSON.stringify([status.open_findings, status.conflicts, status.operation?.revision]);
-    if ((now !== seen || isDue()) && !busy) {
+    if ((now !== seen || isDue()) && load.isIdle()) {
       seen = now;
       load();
     }
