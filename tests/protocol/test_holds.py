@@ -75,4 +75,14 @@ def test_the_last_rounds_hold_large_bodies_for_a_moment_and_that_counts_as_waiti
     holds.hold_large_writes(10)
     assert (holds.at(11), holds.held_s(11)) == ({"content": LARGE_BYTES, "blobs": LARGE_BYTES}, 1)
     holds.observe({}, 13, 57)
-    assert (holds.at(13), holds.held_s(13)) == ({}, 0)
+    assert holds.at(13) == {}
+    holds.observe({}, 22.5, 57)
+    assert holds.held_s(22.5) == 0
+
+
+def test_a_short_break_between_two_holds_does_not_renew_the_allowed_pause():
+    holds = Holds(300)
+    for began in range(10, 60, 5):
+        holds.hold_large_writes(began)
+        holds.observe({}, began + 4, 57)
+    assert holds.held_s(60) == 50

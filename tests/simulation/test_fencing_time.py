@@ -2,9 +2,12 @@
 
 import asyncio
 import itertools
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
+
+from test_first_writes import once_open
 
 from siteswitch.guard import Payload, WrongSite
+from siteswitch.protocol.messages.moves import Inherit
 from siteswitch.protocol.messages.transfers import Fetch
 from siteswitch.protocol.operations import Switch
 from siteswitch_lab.simulation.layout import Layout
@@ -162,3 +165,78 @@ async def finish_a_large_upload_at_the_fence(world, clients, faults, operator):
 
 def test_one_large_upload_holds_up_neither_the_switch_nor_the_other_writes():
     assert run_script(finish_a_large_upload_at_the_fence, Layout(), 0).offences == []
+
+
+def slow_the_disk(world, seconds):
+    blobs = world.services["east-web-0"]._site.stores.cells[0].bodies["blobs"]
+    put = blobs.put
+
+    async def slowly(*arguments, **options):
+        await asyncio.sleep(seconds)
+        await put(*arguments, **options)
+
+    blobs.put = slowly
+
+
+async def keep_writing(clients, kind, acknowledged):
+    async def one(number):
+        if (attempt := await clients.write(clients.new_put((kind, f"n{number}")), "east")).outcome == "acknowledged":
+            acknowledged.append(attempt.end)
+
+    async with asyncio.TaskGroup() as writes:
+        for number in itertools.count():
+            writes.create_task(one(number))
+            await asyncio.sleep(0.2)
+
+
+async def abort_after_a_long_hold(world, clients, faults, operator):
+    """Uploads overfill the link, and holding them takes most of the pause. The new site hangs at any fence."""
+    narrow_the_link(world, 3.5)
+    slow_the_disk(world, 2)
+    acknowledged = {"page": [], "media": []}
+    writing = [asyncio.create_task(keep_writing(clients, *one)) for one in acknowledged.items()]
+    with ExitStack() as trouble:
+        trouble.enter_context(faults.lagging("rows", 3))
+        world.events.tripwires["Yield"] = lambda: trouble.enter_context(faults.hung(faults._servers("west", "rows")))
+        await asyncio.sleep(22)
+        switch = await operator.order(Switch("west", max_pause_s=20, drain_timeout_s=60), 200)
+    await asyncio.sleep(4)
+    for task in writing:
+        task.cancel()
+    gaps = {
+        kind: max(later - earlier for earlier, later in itertools.pairwise([*moments, world.loop.now]))
+        for kind, moments in acknowledged.items()
+    }
+    assert switch.outcome == "aborted"
+    assert gaps["page"] < 20 and 10 < gaps["media"] < 20, gaps
+
+
+def test_a_hold_and_the_fence_that_follows_it_share_one_allowed_pause():
+    assert run_script(abort_after_a_long_hold, Layout(), 0).offences == []
+
+
+async def go_back_after_a_hold(world, clients, faults, operator):
+    call, orders, acknowledged = world.network.call, {}, []
+
+    async def noting(node, message, timeout_s):
+        if isinstance(message, Inherit):
+            orders.setdefault(message.order.to, (world.loop.now, message.order))
+        return await call(node, message, timeout_s)
+
+    world.network.call = noting
+    narrow_the_link(world, 3.5)
+    writing = asyncio.create_task(keep_writing(clients, "media", acknowledged))
+    await asyncio.sleep(22)
+    with once_open(world, faults.hung(faults._servers("west", "blobs"))):
+        switch = asyncio.create_task(operator.order(Switch("west"), 200))
+        while "east" not in orders:
+            assert not switch.done()
+            await asyncio.sleep(0.1)
+        writing.cancel()
+    (began, back), stopped = orders["east"], max(acknowledged)
+    assert began - stopped > 20 and began - stopped + back.drain_timeout_s + back.max_pause_s < 61
+    await switch
+
+
+def test_so_do_a_hold_and_the_way_back():
+    assert run_script(go_back_after_a_hold, Layout(), 0).offences == []

@@ -85,7 +85,7 @@ async def _check(run: Run, order: operations.Switch, observer: Observer) -> Ende
 async def _how_it_ended(run: Run, progress: Progress | None, checked: Checked) -> Ended:
     site, operation = run.site, run.operation
     if progress and progress.outcome == "done":
-        operation.write_pause_seconds = progress.pause_s or 0
+        operation.write_pause_seconds, operation.held_s = progress.pause_s or 0, progress.held_s
         await site.journal.survey()
         behind = ", ".join(operation.unprotected_tables)
         told = f"but all that was written to {behind} has stayed behind" if behind else "and none was lost"

@@ -92,7 +92,8 @@ async def after_switch(
 ) -> Ended:
     """How the switch ends, given how the move of the epoch did, and `Run.unattended_s` if it was taken over."""
     site, operation, began = run.site, run.operation, clock.now()
-    left_s = min(order.max_pause_s, MAX_PAUSE_S) - (operation.write_pause_seconds or 0)
+    waited_s = (operation.held_s or 0) + (operation.write_pause_seconds or 0)
+    left_s = min(order.max_pause_s, MAX_PAUSE_S) - waited_s
     earlier_s = sum(step.seconds for step in operation.steps if step.name in (TRY, RETURN))
     if not (returning := any(step.name == RETURN for step in operation.steps)):
         if ended.outcome != "done" or not _moved_by(run, operation.id):
@@ -104,7 +105,7 @@ async def after_switch(
         operation.trial_failure = _failure(run, problems)
     failure, back = operation.trial_failure or "", None
     # The order's limit is for its own fence. Staying would be a pause with no end, so the way back is always tried.
-    used_s = (operation.write_pause_seconds or 0) + earlier_s + clock.now() - began
+    used_s = waited_s + earlier_s + clock.now() - began
     left_s = max(MAX_PAUSE_S - used_s, _LEAST_WAY_BACK_S)
     if unattended_s is not None and not operation.part_of and _moved_by(run, operation.id):
         back = operations.Switch(

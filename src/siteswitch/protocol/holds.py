@@ -1,7 +1,8 @@
 """Which writes a planned switch holds back at the old site, so that what is left to drain shrinks.
 
 A held write has made no intent. It waits in its guard, and is sent on to the new site at the fence. Its wait counts
-toward the allowed pause. journal/holding-writes.md compares this with making each write wait for both sites.
+toward the allowed pause, until writes have gone on for long enough to show that they can.
+journal/holding-writes.md compares this with making each write wait for both sites.
 """
 
 import math
@@ -28,6 +29,9 @@ _LEAST_BYTES = {"content": 4 << 10, "blobs": 0}
 """Small pages cost by the key and not by the byte, so holding them would be a fence by another name."""
 _REST = 4
 """After a hold that did not end in a fence, writes go on for so many times as long."""
+_RELIEF_S = 10.0
+"""An upload takes time to be sent again and stored. A shorter break between two holds, or between a hold and the fence,
+may let none through, so it counts as part of one wait."""
 
 
 @dataclass
@@ -44,7 +48,7 @@ class Holds:
         self._timeout_s = drain_timeout_s
         self._last_rounds_until = self._rest_until = -math.inf
         self._squeeze: _Squeeze | None = None
-        self._began = math.inf
+        self._began, self._held_at = math.inf, -math.inf
         self._files_done, self._files_moved_at = -1, 0.0
         self._files_have_stalled = False
         """They may do so again just after the fence, so the last rounds leave none to copy."""
@@ -89,11 +93,13 @@ class Holds:
         self._files_have_stalled |= now - self._files_moved_at > _STALL_S
         if self._squeeze and self._squeeze.store in left and left[self._squeeze.store].bytes <= self._squeeze.above:
             self._squeeze.until = min(self._squeeze.until, now + _CAUGHT_UP_S)
+        if self.at(now):
+            self._held_at = now
         if self._squeeze and now > self._squeeze.until:
             self._squeeze, self._watched, self._rest_until = None, None, now + _REST * self.held_s(now)
         if self.held_s(now) > budget_s and not self._squeeze:
             self._last_rounds_until = -math.inf
-        if not self.at(now):
+        if now - max(self._held_at, self._last_rounds_until) > _RELIEF_S:
             self._began = math.inf
         if not self._watched or now < self._rest_until:
             self._watched = now, left
@@ -122,4 +128,4 @@ class Holds:
             squeeze.above = max(squeeze.above // 4, _LEAST_BYTES[store])
         elif not squeeze and above >= _LEAST_BYTES[store] and 1.2 * seconds[slowest] < most_s:
             self._squeeze = _Squeeze(store, above, now + min(3 * (seconds[slowest] + 1), most_s))
-            self._began = min(self._began, now)
+            self._began, self._held_at = min(self._began, now), now

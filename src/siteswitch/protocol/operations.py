@@ -184,6 +184,8 @@ class Operation(Struct):
     checked_after = _Note("after", str)
     checked_in = _Note("epoch", int)
     """For a move, the operation after which and the epoch in which it was checked."""
+    held_s = _Note("held", float)
+    """For a switch, how long it had held some writes back before its pause began."""
     trial_failure = _Note("failure", str)
     report = _Note("report", str)
     """Its own id, once it has a report."""

@@ -59,7 +59,11 @@ class Approaching:
 
     @property
     def budget_left_s(self) -> float:
-        return self._budget_s() - self._holds.held_s(self._waited_s)
+        return self._budget_s() - self.held_s
+
+    @property
+    def held_s(self) -> float:
+        return self._holds.held_s(self._waited_s)
 
     @property
     def predicted_s(self) -> float:

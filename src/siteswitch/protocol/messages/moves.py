@@ -21,6 +21,8 @@ class Progress(Struct):
     pause_s: float | None = None
     waiting_for: str = ""
     """The stores that hold up a drain."""
+    held_s: float = 0
+    """For how long some writes had been held back by the time of the fence."""
 
     @property
     def step(self) -> str:
