@@ -25,11 +25,11 @@ An application behind the gateway talks to its cache directly. A cache that rest
 The marker names the server's `run_id` as well as the era. The gateway empties the cache unless the marker is right, and then makes the user `siteswitch-dbN`.
 A script may not call `ACL`, and `MULTI` would make the user even if the script had failed. So the two calls go one after the other, on one connection that is never opened again. A restart between them fails the second.
 
-The probe's call to the cache is gone. A probe still fails until the cache has been emptied in a new era.
+The first version also removed the probe's call to the cache. A review showed that this left an application that keeps its old login, or a managed server that makes no users, worse off than in 0.6.1. So the probe stays for those, and its test now counts only quick probes, and demands five.
 
 ## What it cannot do
 
-The fence holds only for clients that log in as that user. The gateway reads `CLIENT LIST`, and `check` names any other, and a server that lets no user be made. For those, the cache is emptied within half a second of answering.
+The fence holds only for clients that log in as that user. The gateway reads `CLIENT LIST`, and `check` names any other, and a server that lets no user be made. For those, the cache is emptied at the next probe, or within half a second of answering.
 `ACL SAVE` and `CONFIG REWRITE` would save the user, and nothing notices that.
 
 `tests/gateway/test_fenced_cache.py` kills a real server, and reads as the application while no gateway acts at all.

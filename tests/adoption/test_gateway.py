@@ -6,6 +6,7 @@ import json
 import os
 import subprocess
 import sys
+import time
 import urllib.error
 import urllib.request
 
@@ -300,12 +301,32 @@ def test_check_names_a_client_that_a_restarted_cache_would_not_refuse(app, gatew
             assert ["siteswitch-db1" in each["fix"] for each in named()] == [True]
 
 
+def passes_at_once(gateways, site):
+    """A probe gives the cache 0.25 s, and then takes it for one that answers nobody."""
+    began = time.monotonic()
+    return gateways.probe(site, "/readable") != 503 and time.monotonic() - began < 0.25
+
+
+def test_no_probe_passes_over_a_cache_from_an_old_snapshot(app, gateways):
+    """This is all that protects a client that does not log in as the fenced user. A slow probe does not count."""
+
+    def passes_over_a_snapshot():
+        cache.mset({"page": "old", MARKER: "an earlier era"})
+        return passes_at_once(gateways, app.writer)
+
+    with redis.Redis.from_url(cache_url(app.lab, app.writer)) as cache:
+        for _ in range(5):
+            wait_for(app.lab.folder, "a quick probe", passes_over_a_snapshot)
+            assert not cache.exists("page")
+
+
 def test_no_probe_passes_over_an_old_snapshot_that_cannot_be_emptied(app, gateways):
     with redis.Redis.from_url(cache_url(app.lab, app.writer)) as cache:
         wait_for(app.lab.folder, "reads", lambda: gateways.probe(app.writer, "/readable") == 200)
         cache.execute_command("ACL", "SETUSER", "default", "-flushdb")
         try:
             cache.mset({"page": "old", MARKER: "an earlier era"})
+            assert not passes_at_once(gateways, app.writer)
             wait_for(app.lab.folder, "a failed probe", lambda: gateways.probe(app.writer, "/readable") == 503)
             assert [gateways.probe(app.writer, "/readable") for _ in range(20)] == [503] * 20
         finally:

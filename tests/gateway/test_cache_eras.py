@@ -1,5 +1,6 @@
 """The read check empties the application's cache in each new era, and does not leave that to the watcher."""
 
+import asyncio
 from unittest import mock
 
 import pytest
@@ -31,3 +32,17 @@ async def test_a_refusal_stops_reads_unless_the_cache_answers_nobody(monkeypatch
     guard._emptied_in = "now"
     await guard._watch()
     assert guard.may_read() is reads
+
+
+async def test_a_probe_awaits_the_cache_s_refusal_and_fails_by_itself(monkeypatch):
+    async def refuse_slowly(*_):
+        await asyncio.sleep(0.05)
+        raise redis.ResponseError("NOPERM")
+
+    monkeypatch.setattr(Guard, "view", mock.AsyncMock())
+    monkeypatch.setattr("siteswitch.frontends.gateway.cache._PROBE_S", 600)
+    guard = CacheEmptyingGuard.__new__(CacheEmptyingGuard)
+    guard._cache, guard._viewer = mock.Mock(empty_once=refuse_slowly), mock.Mock(era="now")
+    guard._emptied_in = "now"
+    with pytest.raises(Unavailable, match="must be emptied"):
+        await guard.expect_no_old_entries()

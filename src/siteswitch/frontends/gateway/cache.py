@@ -1,5 +1,6 @@
 """Empties the application's cache whenever what it was filled from may have changed behind its back."""
 
+import asyncio
 import secrets
 from contextlib import suppress
 
@@ -15,6 +16,7 @@ from siteswitch.site import Site
 from siteswitch.site.trials import attempt
 from siteswitch.stores.base import StoreError
 
+_PROBE_S = 0.25
 _WATCH_S = 0.5
 
 
@@ -42,6 +44,14 @@ class CacheEmptyingGuard(Guard):
             except RedisError as error:
                 raise Unavailable(f"The application's cache must be emptied first, and that failed: {error}") from error
         return view
+
+    async def expect_no_old_entries(self) -> None:
+        """For a probe. No traffic may come before the cache has been emptied in this era. The look in between serves
+        only clients that do not log in as the fenced user, and a cache that does not answer gives those nothing."""
+        await self.view()
+        with suppress(RedisError, TimeoutError):
+            await asyncio.wait_for(self._empty_once(), _PROBE_S)
+        await self.view()
 
     async def stop_reading(self) -> None:
         await super().stop_reading()

@@ -123,7 +123,7 @@ class _Probes(Front):
     async def _probe(self, request: web.BaseRequest) -> web.StreamResponse:
         response = await super()._probe(request)
         if isinstance(self.guard, CacheEmptyingGuard) and request.path != "/metrics":
-            await self.guard.view()  # No traffic may come before the cache has been emptied in this era.
+            await self.guard.expect_no_old_entries()
         return response
 
     async def route(self, request: web.BaseRequest) -> web.StreamResponse:
