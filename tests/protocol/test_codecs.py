@@ -29,6 +29,8 @@ def values(shape):
             return st.lists(values(shape.item_type), max_size=2)
         case shapes.SetType():
             return st.sets(values(shape.item_type), max_size=2)
+        case shapes.FrozenSetType():
+            return st.frozensets(values(shape.item_type), max_size=2)
         case shapes.VarTupleType():
             return st.lists(values(shape.item_type), max_size=2).map(tuple)
         case shapes.TupleType():
