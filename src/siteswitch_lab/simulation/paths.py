@@ -22,7 +22,10 @@ from siteswitch_lab.simulation.faults import MOMENTS
 from siteswitch_lab.simulation.world import World
 
 _ROOT = Path(siteswitch.__file__).parent
-_SIMULATED = ("auditor", "catchup", "controller", "guard", "journal", "operations", "protocol", "relay", "scribe")
+_SIMULATED = (
+    *("adoption/connections", "auditor", "controller", "guard", "journal"),
+    *("operations", "protocol", "relay", "scribe"),
+)
 _ENDINGS = (Ended, GaveUp, Refusal)
 _UNLINKED = "a page was written again without a file that was given up on"
 _REPAIRS = (
@@ -42,7 +45,7 @@ def declared() -> dict[str, str]:
 def _in_source() -> Iterator[tuple[str, str]]:
     endings = {ending.__name__ for ending in _ENDINGS}
     files = {file for package in _SIMULATED for file in (_ROOT / package).rglob("*.py")}
-    for file in sorted(files - {*(_ROOT / "guard/http").iterdir()}):
+    for file in sorted(files):
         for call in (node for node in ast.walk(ast.parse(file.read_text())) if isinstance(node, ast.Call)):
             if (callee := ast.unparse(call.func)) in endings:
                 yield _ending(file, call.lineno), ", ".join(map(ast.unparse, call.args[:2]))
