@@ -1,5 +1,7 @@
 # What a read of adopted rows may show
 
+This was the design of 0.6.1. [The first option below](safe-intents.md) has replaced it.
+
 ## The problem
 
 A transaction commits in the database, and its outcome is safe a round trip later. A failover in between leaves it out.

@@ -6,10 +6,10 @@
 
 **Cause.** `expect_read` checked the site's primary, and knew nothing of the connection that was then used.
 
-**Fix.** It takes that connection, and closes it if it leads to another server. A `transaction` block that ends well is held against the server of the last check. Given none, it shuts down all of its process's connections to the old primary's address, once it finds a new timeline. Requiring the connection would have broken every older program, and refusing reads until the old server is known to be gone would have stopped them for as long as a machine stays dead.
+**First fix.** It took that connection, and closed it if it led to another server. Given none, it shut down all of its process's connections to the old primary's address. That missed one that led through a separate pooler or was opened later, a `connect_sync` worker whose first call followed the takeover, a block with no check since the takeover, and a block that raised.
 
-**Still open,** for a program that passes no connection: one that leads through a separate pooler, or that is opened to the deposed primary after that moment. An independent check showed more: a `connect_sync` worker whose first call follows the takeover, a block with no check since the takeover, and a block that raises.
+**Fix.** A `transaction` block makes the read check as it begins, and compares the servers inside its transaction, since only that binds a pooler. `expect_read` needs its connection once tables are adopted, and nothing closes sockets any more.
+The comparison takes the block's snapshot, so `SET TRANSACTION ISOLATION LEVEL` would fail after it, and a read after `LOCK TABLE` could miss a row. The block therefore takes its level and its locks as arguments.
+Row security could not do the job, since it breaks `COPY FROM` and `pg_dump`.
 
-**Cost.** One query for each check and each block. Behind one address, a takeover also ends the connections that the process has made since, once.
-
-**Test.** See `test_a_read_check_gives_up_a_connection_to_another_server`, in tests/adoption/test_ways_in.py, and tests/stores/test_deposed.py.
+**Test.** `test_a_block_on_another_server_is_refused_with_no_read_check_before_it`, in tests/adoption/test_losses.py, `test_a_read_check_needs_the_connection`, in tests/adoption/test_commits.py, and tests/adoption/test_blocks.py.

@@ -134,6 +134,17 @@ async def test_a_block_s_options_are_never_taken_for_sql(app, blocking, autocomm
             assert connection.execute("SHOW transaction_isolation").fetchone() == ("repeatable read",)
 
 
+@pytest.mark.parametrize("whose", ["psycopg's", "the session's"])
+async def test_a_block_keeps_its_connection_s_level(app, blocking, whose):
+    with connect(app) as connection:
+        if whose == "psycopg's":
+            connection.isolation_level = psycopg.IsolationLevel.REPEATABLE_READ
+        else:
+            connection.execute("SET default_transaction_isolation = 'repeatable read'")
+        with blocking.transaction(connection):
+            assert connection.execute("SHOW transaction_isolation").fetchone() == ("repeatable read",)
+
+
 def is_closed(blocking):
     try:
         blocking.readable()

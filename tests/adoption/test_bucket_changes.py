@@ -310,10 +310,10 @@ async def test_a_file_that_is_deleted_as_it_is_being_written_back_is_not_missing
 
 async def test_what_was_cached_before_a_delete_stays_void_once_nothing_is_adopted(app, old):
     async with app.guard() as opened:
-        before = await opened.expect_read()
+        before = await opened.view()
         await through_the_guard(app, "cached", b"private", None)
         app.must("adopt", "--remove")
-        assert (await opened.expect_read()).era != before.era
+        assert (await opened.view()).era != before.era
 
 
 async def test_a_file_that_was_copied_without_its_headers_gets_them(app, old):

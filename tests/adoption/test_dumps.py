@@ -188,7 +188,7 @@ async def test_a_dump_from_before_a_cascade_was_added_takes_no_delete(app):
 
     async def is_refused_for_the_change():
         with pytest.raises(guard.Unavailable) as raised:
-            await opened.expect_read()
+            await opened.view()
         return "before a change to tree" in str(raised.value)
 
     cascade = "ALTER TABLE tree ADD FOREIGN KEY (parent) REFERENCES tree ON DELETE CASCADE"
@@ -238,7 +238,7 @@ async def test_a_dump_from_before_a_constraint_takes_no_row_that_breaks_it(app, 
             async with app.connect() as connection, opened.transaction(connection):
                 await connection.execute("INSERT INTO tree VALUES " + ("(-1, 3)" if "CHECK" in rule else "(4, NULL)"))
         with pytest.raises(guard.Unavailable) as raised:
-            await opened.expect_read()
+            await opened.view()
         return "before a change to tree" in str(raised.value)
 
     async def adopted():
@@ -337,7 +337,7 @@ def migrated_again(app):
         given = []
         async with app.guard() as opened, app.connect() as connection:
             try:
-                await opened.expect_read()
+                await opened.view()
                 given.append("a read")
             except guard.Unavailable as refusal:
                 if "restored to before a change" not in str(refusal):

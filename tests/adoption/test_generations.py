@@ -122,7 +122,7 @@ async def test_rows_that_the_harness_knows_nothing_of_are_left_for_the_operator(
 
     async def why_not():
         try:
-            await opened.expect_read()
+            await opened.view()
         except guard.Unavailable as refusal:
             return "first copy of app_drafts" in str(refusal)
         raise AssertionError("It serves a row that was deleted.")

@@ -354,9 +354,9 @@ async def test_a_large_commit_is_sealed_off_the_loop_and_cannot_stay_frozen(app,
         seen["apart"] = threading.current_thread() is not threading.main_thread()
         return seal(*given)
 
-    async def placing(journal, version):
+    async def placing(journal, **options):
         seen["limit"] = await connection.fetchval("SHOW idle_in_transaction_session_timeout")
-        return await place(journal, version)
+        return await place(journal, **options)
 
     monkeypatch.setattr(sealing, "seal", sealing_in_a_thread)
     monkeypatch.setattr(carrying.Transactions, "place", placing)

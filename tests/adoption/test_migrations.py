@@ -196,7 +196,7 @@ async def test_the_three_steps_work_for_a_new_primary_key(app):
     await app.write(";".join(f"DELETE FROM app_{name} WHERE name = 'Bob'" for name in KEYS))
     async with app.guard(app.standby) as standby:
         with pytest.raises(guard.Unavailable):
-            await standby.expect_read()
+            await standby.view()
         wanted = {name: await app.rows(app.writer, f"SELECT t::text FROM app_{name} t ORDER BY 1") for name in KEYS}
         await asyncio.to_thread(app.must, "adopt")
         await app.until(standby.expect_read)
@@ -213,7 +213,7 @@ async def test_a_failover_as_a_primary_key_changes_brings_no_deleted_row_back(ap
     app.fail_over("needs_attention")
     async with app.guard() as writer:
         with pytest.raises(guard.Unavailable, match="app_shifted"):
-            await writer.expect_read()
+            await writer.view()
     app.rejoin()
     await app.sql(app.writer, change)
     assert "Switch back" in app.must("adopt", outcome="refused")["problems"][0]

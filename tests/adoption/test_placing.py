@@ -301,7 +301,7 @@ async def test_no_read_passes_once_a_restore_has_dropped_a_trigger_that_places_r
     async def is_refused_for_it():
         """It must be refused each time, though a lapsed lease may be the cause at first."""
         with pytest.raises(guard.Unavailable) as refusal:
-            await opened.expect_read()
+            await opened.view()
         return "lacks a trigger" in f"{refusal.value} {refusal.value.__cause__}"
 
     async with app.guard(app.standby) as opened:

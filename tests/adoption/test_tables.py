@@ -71,9 +71,9 @@ async def test_a_standby_with_no_copy_of_observed_tables_does_not_pass_for_one(a
     await app.until(not_known, 10)
     assert "first copy of Odd" in app.lab.run("switch", "--to", "west")[1]["reason"]
     async with app.guard("east") as writer, app.guard("west") as standby:
-        await writer.expect_read()
+        await writer.view()
         with pytest.raises(guard.Unavailable, match="first copy"):
-            await standby.expect_read()
+            await standby.view()
 
 
 async def test_check_names_the_tables_that_match_and_are_not_adopted(app):
@@ -127,7 +127,7 @@ async def test_a_stopped_first_copy_is_never_caught_up_and_resumes_under_writes(
     assert "first copy" in (await asyncio.to_thread(app.lab.run, "switch", "--to", "west"))[1]["reason"]
     async with app.guard("west") as standby:
         with pytest.raises(guard.Unavailable, match="first copy"):
-            await standby.expect_read()
+            await standby.view()
 
     users = (await asyncio.to_thread(app.must, "adopt"))["tables"]["users"]
     done.set()
@@ -214,10 +214,10 @@ async def test_an_acknowledged_delete_is_never_read_at_a_lagging_or_cut_off_site
     app.lab.stall("rows")
     async with app.guard("west") as standby, app.guard() as opened, app.connect() as east, app.connect("west") as west:
         for user in range(100, 120):
-            before = await standby.expect_read()
+            before = await standby.view()
             async with opened.transaction(east):
                 await east.execute(f"DELETE FROM users WHERE id = {user}")
-            after = await standby.expect_read()
+            after = await standby.view()
             assert await west.fetch(f"SELECT FROM users WHERE id = {user}") == []
             assert after.tokens["table:users"] != before.tokens["table:users"]
         app.lab.cut("west", "east")
@@ -225,7 +225,7 @@ async def test_an_acknowledged_delete_is_never_read_at_a_lagging_or_cut_off_site
         async with opened.transaction(east):
             await east.execute("DELETE FROM users WHERE id = 120")
         with pytest.raises(guard.Unavailable):
-            await standby.expect_read()
+            await standby.view()
         app.lab.heal()
         await app.until(standby.expect_read)
         assert await west.fetch("SELECT FROM users WHERE id = 120") == []
@@ -238,7 +238,7 @@ async def test_a_site_whose_table_keeps_a_deleted_row_serves_nothing(app):
     async with app.guard("west") as standby:
         await app.write("DELETE FROM users WHERE id = 3000", "UPDATE users SET visits = 77 WHERE id = 3001")
         with pytest.raises(guard.Unavailable, match="row 3000 of users does not fit: cannot delete"):
-            await standby.expect_read()
+            await standby.view()
         await app.until(lambda: app.rows("west", "SELECT FROM siteswitch_tables.unplaced WHERE name = '3001'"))
         assert await app.rows("west", "SELECT FROM users WHERE visits = 77 AND id = 3001") == []
         await app.sql("west", "DROP PUBLICATION keep")
@@ -328,9 +328,9 @@ async def test_a_wiped_standby_serves_nothing_until_it_is_adopted_again(app):
     await app.sql(app.standby, MIGRATED)
     async with app.guard(app.standby) as standby:
         with pytest.raises(guard.Unavailable):
-            await standby.expect_read()
+            await standby.view()
         await asyncio.to_thread(app.must, "adopt")
-        await standby.expect_read()
+        await standby.view()
     assert await app.agree(*TABLES) == before
     app.switch()
     await app.write("INSERT INTO users (email) VALUES ('after the wipe')")
@@ -348,7 +348,7 @@ async def test_a_wiped_writer_serves_and_commits_nothing_until_it_is_adopted_aga
     async def expect_refusals():
         async with app.guard() as writer:
             with pytest.raises(guard.Unavailable):
-                await writer.expect_read()
+                await writer.view()
         with pytest.raises(guard.Unavailable):
             await app.write("INSERT INTO users (id, email) OVERRIDING SYSTEM VALUE VALUES (-1, 'too early')")
 

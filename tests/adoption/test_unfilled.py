@@ -33,7 +33,7 @@ async def test_transactions_stop_waiting_with_their_locks_for_a_database_that_la
 
         async def refused():
             try:
-                await opened.expect_read()
+                await opened.view()
             except guard.Unavailable:
                 return True
 
@@ -81,16 +81,16 @@ async def test_a_guard_that_has_served_notices_rows_of_a_table_that_is_not_adopt
     """As after a restore from before the table was adopted. They may also be there before the schema is."""
     rows, key = PostgresRows(app.lab.config().places[app.standby].rows[0]), ("table:later", "1")
     async with app.guard(app.standby) as warm, app.guard(app.standby) as asleep:
-        await asyncio.gather(warm.expect_read(), asleep.expect_read())
+        await asyncio.gather(warm.view(), asleep.view())
         try:
             unused = min((await rows.marks())["rows"])  # A mark is the version of an entry, not of a write.
             await rows.copy_in([Revision(key, unused, data=b'{"row": {"id": "1"}}')])
             with pytest.raises(guard.Unavailable, match="first copy of later"):
-                await warm.expect_read()
+                await warm.view()
             await patiently(rows.tables.uninstall)  # It gives way to any other session's lock.
             await patiently(rows.tables.install)
             with pytest.raises(guard.Unavailable, match="first copy of later, notes"):
-                await asleep.expect_read()
+                await asleep.view()
         finally:
             while await patiently(partial(rows.tables.call, "forget_page", key[0], "", 10)):
                 pass
@@ -107,7 +107,7 @@ async def test_tables_can_be_let_go_at_a_site_whose_database_was_lost(app):
     await app.sql(app.standby, SCHEMA)
     app.must("adopt", "--remove")
     async with app.guard(app.standby) as standby:
-        await standby.expect_read()
+        await standby.view()
     assert await app.rows(app.standby, "SELECT FROM siteswitch.heads WHERE key > 'table:'") == []
 
 
@@ -145,7 +145,7 @@ async def test_a_writer_with_no_first_copy_refuses_until_its_tables_are_let_go(a
     app.fail_over(outcome="needs_attention")
     async with app.guard() as writer:
         with pytest.raises(guard.Unavailable, match="first copy"):
-            await writer.expect_read()
+            await writer.view()
     with pytest.raises(guard.Unavailable, match="first copy"):
         await app.write(INSERT)
 
@@ -153,5 +153,5 @@ async def test_a_writer_with_no_first_copy_refuses_until_its_tables_are_let_go(a
     app.must("adopt", "--remove")
     await app.write(INSERT)
     async with app.guard() as writer:
-        await writer.expect_read()
+        await writer.view()
     assert await app.rows(app.writer, "SELECT words FROM notes") == [("new",)]

@@ -1,4 +1,4 @@
-"""No way in shows a commit that a failover can still undo."""
+"""Whatever any way in has shown, a failover keeps."""
 
 import contextlib
 import subprocess
@@ -43,7 +43,6 @@ STATEMENTS = {
 }
 WAYS += tuple(f"{whose} {name}" for whose in ("gateway's", "job's") for name in STATEMENTS)
 WAYS += ("own connection",)
-UNCHECKED = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/bare-query-is-unsafe.md")
 
 
 def _query(connection, sql, title):
@@ -89,7 +88,7 @@ def _job(job, title):
 
 @pytest.fixture(scope="module")
 def shown(app, django_site):
-    """Whether each way shows a row that was committed just after its site had been cut off."""
+    """Whether each way shows a row that was committed just after its site had been cut off. A failover follows."""
     for site in ("east", "west"):
         django_site.manage(site, "migrate")
     app.must("adopt", "--overwrite-standby")
@@ -145,10 +144,10 @@ def shown(app, django_site):
         stack.enter_context(pytest.MonkeyPatch.context()).setattr(_Pending, "commit", commit_unheard)
         with pytest.raises(OutcomeUnknown), guard.transaction(payer):
             payer.execute(PAY, ["unsafe"])
+    app.fail_over()
     return found
 
 
-@pytest.mark.parametrize("way", [*WAYS[:-1], pytest.param(WAYS[-1], marks=UNCHECKED)])
-def test_a_commit_that_no_other_place_has_heard_of_is_not_shown(shown, way):
-    if shown[way]:
-        pytest.fail("It shows the row.")
+async def test_a_commit_whose_outcome_no_other_place_has_heard_of_is_shown_and_outlasts_a_failover(app, shown):
+    assert shown["own connection"]
+    assert ("unsafe",) in await app.rows("west", LOOK), [way for way in WAYS if shown[way]]

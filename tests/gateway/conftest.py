@@ -84,7 +84,7 @@ class Referee:
         self.server = server
         self.has_lease, self.commits = True, 0
         self.transactions = self
-        self.before_commit = self.after_commit = self.await_seen = lambda: asyncio.sleep(0)
+        self.before_commit = self.after_commit = lambda: asyncio.sleep(0)
 
     def may_read(self):
         return self.has_lease
@@ -94,7 +94,7 @@ class Referee:
     async def announce_numbers(self, moved):
         pass
 
-    async def expect_read(self):
+    async def view(self):
         if not self.has_lease:
             raise Unavailable("No lease.")
 

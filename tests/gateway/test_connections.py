@@ -16,7 +16,7 @@ from siteswitch.frontends.gateway import listener
 from siteswitch.frontends.gateway.database import ASK_FOR_TLS
 from siteswitch.frontends.gateway.sql import wire
 from siteswitch.frontends.gateway.sql.inbox import MAX_SQL_BYTES
-from siteswitch.guard import OutcomeUnknown, Unavailable
+from siteswitch.guard import OutcomeUnknown
 
 LOGIN = startup(b"user", b"raw", b"database", b"postgres")
 
@@ -279,26 +279,3 @@ async def test_a_statement_does_not_wait_for_a_deposed_primary(gateway, monkeypa
         monkeypatch.setattr(gateway, "server", "its successor")
         with pytest.raises(psycopg.OperationalError):
             await waiting
-
-
-async def _is_unsafe():
-    raise Unavailable("An earlier commit is not safe.")
-
-
-@pytest.mark.parametrize("when", ["IMMEDIATE", "DEFERRED"])
-async def test_a_unique_violation_is_told_only_once_earlier_commits_are_safe(gateway, when):
-    async with await psycopg.AsyncConnection.connect(gateway.url, autocommit=True) as connection:
-        await connection.execute(f"CREATE TEMP TABLE paid (n int UNIQUE INITIALLY {when}); INSERT INTO paid VALUES (1)")
-        with pytest.raises(psycopg.errors.UniqueViolation):
-            await connection.execute("INSERT INTO paid VALUES (%s)", [1])
-        gateway.await_seen = _is_unsafe
-        with pytest.raises(psycopg.errors.CannotConnectNow):
-            await connection.execute("INSERT INTO paid VALUES (%s)", [1])
-
-
-async def test_a_row_is_shown_only_once_its_commit_is_safe(gateway):
-    async with await psycopg.AsyncConnection.connect(gateway.url, autocommit=True) as connection:
-        await connection.execute("CREATE TEMP TABLE paid (n int); INSERT INTO paid VALUES (1)")
-        gateway.await_seen = _is_unsafe
-        with pytest.raises(psycopg.errors.CannotConnectNow):
-            await connection.execute("TABLE paid")

@@ -11,7 +11,21 @@ MODELS = Path(__file__).parents[2] / "model"
 SOUND = [("epochs",), ("epochs", "WIPE"), ("epochs", "ALONE"), ("epochs", "SNAPSHOT"), ("leases",), ("takeover",)]
 SOUND += [("carried",), ("carried", "KEYED=0")]
 SOUND += [("bars",)]
+SOUND += [("tables",), *(("tables", more, "TROUBLES=1") for more in ("DELETES", "SCHEMA", "INCOMPLETE"))]
 BROKEN = [
+    ("tables", "COMMITS_BEFORE_IT_IS_SAFE"),
+    ("tables", "REFUSED_BEFORE_THAT_IS_SAFE"),
+    ("tables", "NO_SAVEPOINT_OF_ITS_OWN"),
+    ("tables", "LATE_INTENT_PLACED"),
+    ("tables", "OPEN_ONES_NOT_ASKED_ABOUT"),
+    ("tables", "STATUS_BELIEVED_AFTER_A_RESTART"),
+    ("tables", "SERIALIZABLE"),
+    ("tables", "INCOMPLETE", "REFUSED_BEFORE_THE_STANDBY_KNOWS"),
+    ("tables", "SCHEMA", "MIGRATION_GIVEN_AFTER_A_RESTART"),
+    ("tables", "SCHEMA", "MIGRATION_ACKNOWLEDGED_AS_IT_COMMITS"),
+    ("tables", "DELETES", "DELETE_WAITS_FOR_NO_OUTCOME"),
+    ("tables", "DELETES", "READERS_NOT_AWAITED"),
+    ("tables", "DELETES", "OUTCOME_OF_A_DELETE_NOT_SAFE"),
     ("bars", "BAR_IGNORED"),
     ("bars", "COMMIT_IGNORED"),
     ("bars", "UPHELD_FIRST"),

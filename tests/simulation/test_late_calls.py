@@ -90,10 +90,10 @@ def test_no_simulated_transaction_outlives_its_server(monkeypatch):
             if not east.restarted_at:
                 east.restart()
                 await until(east.serves)
-            return await seal(transaction, *arguments, **options)
+            return await vet(transaction, *arguments, **options)
 
-        [east], seal = world.storage.sites["east"].rows, Transaction.seal
-        monkeypatch.setattr(Transaction, "seal", restarting_first)
+        [east], vet = world.storage.sites["east"].rows, Transaction.vet
+        monkeypatch.setattr(Transaction, "vet", restarting_first)
         assert (await transact(world, WEB, ["row-0"])).outcome == "refused"
         assert not east.head((KIND, "row-0"))
         await asyncio.sleep(2)

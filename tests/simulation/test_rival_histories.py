@@ -4,12 +4,14 @@ import asyncio
 import contextlib
 from dataclasses import replace
 from functools import partial
+from unittest import mock
 
 import pytest
 from steps import refuse, until, write
 
 from siteswitch.protocol.operations import Failover, Rejoin, Switch
 from siteswitch.protocol.versions import NEWER_THAN_ANY
+from siteswitch.scribe.term import Term
 from siteswitch_lab.simulation.application import transact
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import SITES, Layout
@@ -103,9 +105,11 @@ def test_what_the_earlier_site_wrote_alone_is_listed_though_it_takes_over_before
     assert run_script(fail_back_to_the_earlier_site, Layout(witness=False)).offences == []
 
 
-async def commit_a_transaction_that_only_one_site_hears_of(world, clients, faults, operator):
+async def commit_a_transaction_that_only_one_site_hears_of(placed, world, clients, faults, operator):
     await asyncio.sleep(2)
     with contextlib.ExitStack() as later:
+        if not placed:  # As under release 0.6.1.
+            later.enter_context(mock.patch.object(Term, "place", lambda term, *_: term.amend()))
         world.events.tripwires["rows.commit_whole"] = lambda: later.enter_context(faults.stopped("west"))
         transaction = asyncio.create_task(transact(world, "east-web-0", ["row-0"]))
         await asyncio.sleep(1)
@@ -116,11 +120,15 @@ async def commit_a_transaction_that_only_one_site_hears_of(world, clients, fault
         await operator.order(Failover("west", confirm_down=("east",)))
     await asyncio.sleep(3)
     await operator.order(Rejoin("east"))
-    assert [site.rows[0].head(row.key) for site in world.storage.sites.values()] == [None, None]
+    assert [bool(site.rows[0].head(row.key)) for site in world.storage.sites.values()] == [placed, placed]
 
 
-def test_a_transaction_that_a_forced_failover_left_out_is_undone_at_the_site_that_had_passed_it():
-    assert run_script(commit_a_transaction_that_only_one_site_hears_of, Layout(witness=False)).offences == []
+@pytest.mark.parametrize("placed", [False, True])
+def test_a_forced_failover_decides_an_open_transaction_for_the_site_that_had_passed_it_too(placed):
+    assert (
+        run_script(partial(commit_a_transaction_that_only_one_site_hears_of, placed), Layout(witness=False)).offences
+        == []
+    )
 
 
 async def fail_back_to_a_site_that_had_lost_a_write(world, clients, faults, operator):

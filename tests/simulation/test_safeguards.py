@@ -18,13 +18,11 @@ from siteswitch.protocol import promotion
 from siteswitch.protocol.election import Candidate
 from siteswitch.protocol.keys import Condition
 from siteswitch.protocol.operations import Failover, Rejoin, Switch
-from siteswitch.protocol.transactions import Order
 from siteswitch.recovery import drain
 from siteswitch.recovery.promote import Promotion
 from siteswitch.recovery.rejoin import collected
 from siteswitch.recovery.report import cell as report
 from siteswitch.scribe import election
-from siteswitch_lab.simulation.application import transact
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
@@ -130,10 +128,6 @@ def no_rivals_for_a_delete(patch):
 
 def no_return_of_collected_revisions(patch):
     patch(collected, "_return_collected", nothing)
-
-
-def no_order_of_transactions(patch):
-    patch(Order, "place", lambda *_: None)
 
 
 @asynccontextmanager
@@ -304,15 +298,6 @@ async def fail_over_to_a_restored_standby(world, clients, faults, operator):
             await asyncio.sleep(0.01)
 
 
-async def fail_over_behind_an_undecided_transaction(world, clients, faults, operator):
-    await transact(world, "east-web-0", ["row-0", "row-1"], tells=False)
-    later = asyncio.create_task(transact(world, "east-web-0", ["row-1", "row-2"]))
-    await asyncio.sleep(1)
-    with faults.stopped("east"):
-        await operator.order(Failover("west"))
-    await later
-
-
 @pytest.mark.parametrize(
     ("remove", "script", "promise"),
     [
@@ -331,7 +316,6 @@ async def fail_over_behind_an_undecided_transaction(world, clients, faults, oper
         (no_wait_for_a_lone_site, restart_two_places_while_the_third_goes_on, "one_writer"),
         (no_rivals_for_a_delete, resend_two_deletes_of_one_version, "writes_once"),
         (no_return_of_collected_revisions, fail_over_to_a_restored_standby, "no_wrong_data"),
-        (no_order_of_transactions, fail_over_behind_an_undecided_transaction, "whole_transactions"),
     ],
 )
 def test_a_promise_holds_with_its_safeguard_and_breaks_without(monkeypatch, remove, script, promise):

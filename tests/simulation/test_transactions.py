@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import copy
 from functools import partial
+from unittest import mock
 
 import pytest
 from steps import holds, refuse, until
@@ -22,6 +23,7 @@ from siteswitch.protocol.operations import Failover, Reconcile, Rejoin, Switch
 from siteswitch.replication import backlog, follower
 from siteswitch.replication.rows import settle_absent_rows
 from siteswitch.scribe.approach import Approaching
+from siteswitch.scribe.term import Term
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.application import KIND, transact, watch_tables
 from siteswitch_lab.simulation.layout import SITES, Layout
@@ -77,20 +79,70 @@ def test_a_move_brings_every_acknowledged_transaction_without_the_auditors(move,
 
 
 async def two_undecided(world):
-    parent = await transact(world, WEB, ["row-0", "row-1"], tells=False)
-    child = asyncio.create_task(transact(world, WEB, ["row-1", "row-2"], deletes=1))
-    await asyncio.sleep(1)
-    assert not child.done()
-    return parent, child
+    """Both have committed, and neither's guard says so."""
+    return await asyncio.gather(
+        transact(world, WEB, ["row-0", "row-1"], tells=False),
+        transact(world, WEB, ["row-2", "row-3"], deletes=1, tells=False),
+    )
 
 
-def test_a_transaction_is_acknowledged_only_once_the_scribe_has_settled_the_one_before():
+async def two_of_the_last_release(world):
+    """As its scribes left them: open, with no place, and one built on the other. Nothing was promised of either."""
+    with mock.patch.object(Term, "place", lambda term, *_: term.amend()):
+        parent = await transact(world, WEB, ["row-0", "row-1"], tells=False, partial=True)
+        return parent, await transact(world, WEB, ["row-1", "row-2"], deletes=1, tells=False, partial=True)
+
+
+def restart_the_scribe(world):
+    world.kill(scribe := world.state().scribe)
+    world.start(scribe)
+
+
+@pytest.mark.parametrize("scribe_dies", [False, True])
+def test_a_commit_that_nobody_reports_holds_up_no_other_and_reaches_the_standby_before_it(scribe_dies):
     async def script(world, clients, faults, operator):
-        parent, child = await two_undecided(world)
-        assert not any(shows(world, "west", parent))
-        assert (await child).outcome == "acknowledged"
+        parent = await transact(world, WEB, ["row-0", "row-1"], tells=False)
         await asyncio.sleep(1)
-        assert everywhere(world, parent, await child)
+        assert not any(shows(world, "west", parent))
+        if scribe_dies:
+            restart_the_scribe(world)
+        began = world.loop.now
+        child = await transact(world, WEB, ["row-1", "row-2"])
+        assert child.outcome == "acknowledged" and (scribe_dies or world.loop.now - began < 0.12)
+        await asyncio.sleep(1)
+        assert everywhere(world, parent, child)
+
+    run(script, scribes=2)
+
+
+@pytest.mark.parametrize(("options", "round_trips"), [({}, 1), ({"deletes": 1}, 2), ({"partial": True}, 2)])
+def test_a_commit_takes_one_round_trip_and_a_second_only_if_it_must(options, round_trips):
+    async def script(world, clients, faults, operator):
+        await transact(world, WEB, ["row-0"])
+        for _ in range(20):
+            began = world.loop.now
+            assert (await transact(world, WEB, ["row-0", "row-1"], **options)).outcome == "acknowledged"
+            assert int((world.loop.now - began) / world.layout.round_trip_seconds) == round_trips
+
+    run(script)
+
+
+@pytest.mark.parametrize("then", ["nothing", "failover"])
+def test_the_open_transactions_of_the_last_release_are_decided_by_its_rule(then):
+    """Its own database's word commits them in order, and a failover leaves them out."""
+
+    async def script(world, clients, faults, operator):
+        both = await two_of_the_last_release(world)
+        if then == "failover":
+            with faults.stopped("east"):
+                await operator.order(Failover("west"))
+            assert not any(any(shows(world, "west", one)) for one in both)
+            assert {finding.key[1] for finding in world.storage.sites["west"].findings()} == {"row-0", "row-1", "row-2"}
+        else:
+            restart_the_scribe(world)
+            later = await transact(world, WEB, ["row-2", "row-3"])
+            await asyncio.sleep(1)
+            assert later.outcome == "acknowledged" and everywhere(world, *both, later)
 
     run(script)
 
@@ -131,37 +183,23 @@ def test_one_that_matches_no_row_is_refused_from_the_moment_that_its_site_is_cut
     run(script)
 
 
-def test_a_spare_scribe_keeps_their_order():
-    async def script(world, clients, faults, operator):
-        parent, child = await two_undecided(world)
-        world.kill(scribe := world.state().scribe)
-        assert (await child).outcome == "acknowledged"
-        await asyncio.sleep(1)
-        assert everywhere(world, parent, await child)
-        world.start(scribe)
-
-    run(script, scribes=2)
-
-
 @pytest.mark.parametrize("back", [False, True])
-def test_a_promotion_that_starts_again_or_elsewhere_leaves_the_same_ones_out(back, monkeypatch):
+def test_a_promotion_that_starts_again_or_elsewhere_applies_the_same_ones(back, monkeypatch):
     async def script(world, clients, faults, operator):
         west, failed = world.storage.sites["west"], []
         record = west.casebook.record
 
-        async def fail_after_the_first_losses(findings):
-            if west.rows[0].tables.losses and (back or not failed):
+        async def fail_after_the_first(findings):
+            if any(all(shows(world, "west", one)) for one in undecided) and (back or not failed):
                 failed.append(True)
                 raise StoreError("the connection was lost")
             await record(findings)
 
-        west.casebook.record = fail_after_the_first_losses
-        kept = await transact(world, WEB, ["row-1", "row-2"])
-        parent, child = await two_undecided(world)
+        kept, undecided = await transact(world, WEB, ["row-1", "row-2", "row-4"]), await two_undecided(world)
+        west.casebook.record = fail_after_the_first
         with faults.cut([("east", "west"), ("east", "witness"), ("witness", "east")]):
             failover = asyncio.create_task(operator.order(Failover("west")))
-            while not failed:
-                await asyncio.sleep(0.1)
+            await until(lambda: failed)
         if back:
             with faults.stopped("west"):
                 await asyncio.sleep(5)
@@ -169,10 +207,9 @@ def test_a_promotion_that_starts_again_or_elsewhere_leaves_the_same_ones_out(bac
         else:
             assert (await failover).outcome == "done"
         del west.casebook.record
-        rows = world.storage.sites["east" if back else "west"].rows[0]
-        assert set(rows.tables.losses) == {r.version for one in (parent, await child) for r in one.revisions}
-        assert [rows.head(r.key).version for r in kept.revisions] == [r.version for r in kept.revisions]
-        assert (await child).outcome == "unknown"
+        site = "east" if back else "west"
+        assert all(all(shows(world, site, one)) for one in (kept, *undecided))
+        assert not world.storage.sites[site].rows[0].tables.losses
 
     monkeypatch.setattr(chain, "_PAGE_ENTRIES", 1)
     run(script)
@@ -253,8 +290,8 @@ def test_a_follower_that_wakes_late_copies_no_row_ahead_of_its_transaction(monke
 
     async def script(world, clients, faults, operator):
         west = world.storage.sites["west"].rows[0]
-        [old], _ = [(await transact(world, WEB, ["row-0"])).revisions for _ in range(2)]
-        await until(lambda: old.version not in west.tables.revisions)
+        [old], [new] = [(await transact(world, WEB, ["row-0"])).revisions for _ in range(2)]
+        await until(lambda: new.version in west.tables.revisions and old.version not in west.tables.revisions)
         later = await transact(world, WEB, ["row-0", "row-1"], tells=False)
         site, missed = sites["west"], [Intent(old.key, old.version)]
         await world.ask("west-auditor-0", settle_absent_rows(site, site.stores.cells[0], missed, with_peer=True), 5)
@@ -270,18 +307,34 @@ def test_a_follower_that_wakes_late_copies_no_row_ahead_of_its_transaction(monke
 
 
 @pytest.mark.parametrize("marks_fall", [True, False])
-def test_a_database_that_forgets_an_undecided_transaction_keeps_none_that_may_have_built_on_it(marks_fall):
+def test_a_database_that_forgets_undecided_transactions_gets_them_back(marks_fall):
     async def script(world, clients, faults, operator):
         faults.loses_data = True
         east = world.storage.sites["east"]
         backup = copy.deepcopy(east.rows[0].tables)
         await asyncio.sleep(1)
-        parent, child = await two_undecided(world)
+        both = await two_undecided(world)
         backup.marks = backup.marks if marks_fall else east.rows[0].tables.marks
         east.rows[0].restore(backup)
-        assert (await child).outcome == "unknown"
         await asyncio.sleep(5)
-        assert not any(any(shows(world, site, one)) for site in SITES for one in (parent, child.result()))
+        assert everywhere(world, *both) and not east.findings()
+        assert bool(world.state().sites["east"].rolled_back) == marks_fall
+        assert (await transact(world, WEB, ["row-1"])).outcome == "acknowledged"
+
+    run(script)
+
+
+def test_a_database_that_forgets_a_transaction_of_the_last_release_keeps_none_that_may_have_built_on_it():
+    async def script(world, clients, faults, operator):
+        faults.loses_data = True
+        east = world.storage.sites["east"]
+        backup = copy.deepcopy(east.rows[0].tables)
+        await asyncio.sleep(1)
+        both = await two_of_the_last_release(world)
+        east.rows[0].restore(backup)
+        restart_the_scribe(world)
+        await asyncio.sleep(5)
+        assert not any(any(shows(world, site, one)) for site in SITES for one in both)
         assert {finding.key[1] for finding in east.findings()} == {"row-0", "row-1", "row-2"}
         assert (await transact(world, WEB, ["row-1"])).outcome == "acknowledged"
 
@@ -472,8 +525,8 @@ def test_a_transaction_does_not_commit_on_what_it_read_before_a_failover_undid_i
     """Seen in seed 1096."""
 
     async def script(world, clients, faults, operator):
-        await transact(world, WEB, ["row-0"], tells=False)
-        reader = asyncio.create_task(transact(world, WEB, ["row-1"], reads=["row-0"]))
+        await two_of_the_last_release(world)
+        reader = asyncio.create_task(transact(world, WEB, ["row-3"], reads=["row-0"]))
         world.loop.pause(web := world.process(WEB))
         for order in (Failover("west"), Rejoin("east"), Failover("east")):
             await operator.order(order)
@@ -490,16 +543,14 @@ async def lose_the_writer_as_it_leaves_a_transaction_out(world, clients, faults,
     backup = copy.deepcopy(east.rows[0].tables)
     await transact(world, "east-web-0", ["row-9"])
     await asyncio.sleep(2)
-    await transact(world, "east-web-0", ["row-0"], tells=False)
-    later = asyncio.create_task(transact(world, "east-web-0", ["row-0", "row-1"]))
-    await asyncio.sleep(0.3)
+    await two_of_the_last_release(world)
     east.rows[0].restore(backup)
+    restart_the_scribe(world)
     async with asyncio.timeout(60):
         while not east.findings():
             await asyncio.sleep(0.0001)
     with faults.isolated("east"):
         await operator.order(Failover("west"))
-    await later
     await operator.order(Rejoin("east"))
 
 

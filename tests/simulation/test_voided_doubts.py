@@ -20,7 +20,8 @@ def test_a_doubt_that_the_surviving_history_has_settled_does_not_come_back_as_da
                 await asyncio.Event().wait()
 
         east, west = world.storage.sites.values()
-        monkeypatch.setattr(Transaction, "seal", lambda *_, **__: asyncio.Event().wait())
+        monkeypatch.setattr("siteswitch.adoption.connections.carrying.SMALL_ROWS", 0)  # So it has no place yet.
+        monkeypatch.setattr(Transaction, "add", lambda *_, **__: asyncio.Event().wait())
         doubted = asyncio.create_task(transact(world, WEB, ["row-0"]))
         await asyncio.sleep(0.5)
         with faults.stopped("east"):

@@ -113,6 +113,6 @@ def _note(connection: HoldingWrapper, changes: list[Change]) -> None:
     carried = connection.note_files({change.key: msgspec.to_builtins(change.stage(connection)) for change in changes})
     if not carried and any(change.body is not None for change in changes):
         raise Unavailable(
-            "A transaction can replace a file only if it is READ COMMITTED, and an adopted table has a row to carry "
+            "A transaction can replace a file only if it is not SERIALIZABLE, and an adopted table has a row to carry "
             "the change. Save the file under a new name."
         )

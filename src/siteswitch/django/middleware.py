@@ -150,14 +150,11 @@ def _conclude(request: HttpRequest, whole: RequestTransaction, response: HttpRes
 
 
 def _doubt(whole: RequestTransaction, status: int) -> GuardError | None:
-    """No answer shows a commit that is not safe yet. One that finds its work done acknowledges that commit, too."""
+    """A request that finds its work done acknowledges the commit that did it."""
     wrote_nothing = not (whole.is_safe or whole.outcome.took_effect or whole.outcome.files)
     try:
-        if status < 500:
-            if wrote_nothing and current().sources:
-                guard().run(lambda opened: opened.transactions.await_earlier())
-            else:
-                current().await_seen()
+        if status < 500 and wrote_nothing and current().sources:
+            guard().run(lambda opened: opened.transactions.await_earlier())
     except GuardError as error:
         return error
     return None

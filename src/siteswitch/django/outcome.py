@@ -26,9 +26,6 @@ class Outcome:
     entries: list[Callable[[bool], None]] = field(default_factory=list)
     """Each takes an entry out of the cache. It is told whether the request was refused whole."""
     commits: int = 0
-    queries: int = 0
-    confirmed: int = 0
-    """No failover can undo what this many of its `queries` have shown."""
     undone: bool = False
     """The view's work is. A thread that it has started may not know."""
     thread: threading.Thread = field(default_factory=threading.current_thread)

@@ -15,7 +15,8 @@ def decide_outcomes(
     decided: Iterable[Intent],
     answered: Collection[bytes],
 ) -> dict[Version, Fate]:
-    """A delete is applied unless it is known to be refused. A put counts only if its row is `here`.
+    """A placed transaction is applied, and so is a delete unless it is known to be refused. A put counts only if its
+    row is `here`.
 
     `decided` has the other writes to the deletes' keys, and `answered` the requests of commits that were lost.
     """
@@ -35,7 +36,7 @@ def decide_outcomes(
 
 def _outcome(intent: Intent, here: Collection[Version], refused: Collection[Version]) -> Fate:
     if intent.names:
-        return Fate.UNKNOWN
+        return Fate.COMMITTED if intent.placement else Fate.UNKNOWN
     if intent.version in here:
         return Fate.COMMITTED
     if intent.part:

@@ -1,19 +1,30 @@
 """Rows of the application's own tables, and the transactions that change them.
 
-A transaction is one intent, which draws a version for each of its rows and carries their sealed values. It takes its
-place with the last of those, before it may commit. The journal records its commit only after the fates of all that were
-placed before it, and it is acknowledged once that record is safe. So the committed ones, in the journal's order, always
-make a state that the writer could have had, and a failover leaves out all that are still open.
+A transaction is one intent, which draws a version for each of its rows and carries their sealed values. It then takes
+its *place*, while it holds its locks, and commits in the database only once that place is safe.
+
+A safe place is the decision: a recovery applies each placed transaction that the journal has not refused. So whatever
+the database shows is safe, and a commit waits for nothing else. model/tables.pml checks the rules that make this sound:
+
+1. Before it places one, the scribe takes a `Census` of the database. It records the outcomes of those that have ended,
+   and places only those that are still running. So all the open ones held their locks at one moment, and cannot
+   conflict, and all that they built on comes before them in the journal.
+2. An error must not free a transaction's locks and leave it running, so its guard first sets a savepoint of its own.
+3. One that may have been placed is refused to its client only once both sites hold the refusal.
+4. A database that has restarted cannot say how one ended, so it is given those that it lacks before it serves. But it
+   would get only half of a `partial` one, which is therefore acknowledged only once its outcome is safe.
+
+One with no place is left out, as was every open one up to release 0.6.1.
 """
 
 import zlib
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
-from siteswitch.protocol.journal import UNCONFIRMED, Fate, Intent, Loss
+from siteswitch.protocol.journal import UNCONFIRMED, Fate, Intent, Loss, Placement, SiteState
 from siteswitch.protocol.keys import MAX_NAME_BYTES, Key, Revision
 from siteswitch.protocol.versions import Version
 
@@ -25,7 +36,7 @@ MAX_ROW_NAME_BYTES = 1024
 """A row has no body, so its name need not fit in an object's. PostgreSQL can index about 2,700 bytes."""
 MAX_NAMES_BYTES = MAX_ROWS * MAX_NAME_BYTES
 """Of one transaction's rows, which travel in one message."""
-WRITING_LEVELS = ("read committed",)
+WRITING_LEVELS = ("read uncommitted", "read committed", "repeatable read")
 """The isolation levels at which a transaction may change an adopted table."""
 LEFT_OUT = "its transaction was never acknowledged, and is left out at both sites"
 DELETED_SINCE = "rows deleted since {}"
@@ -68,48 +79,49 @@ def is_left_out(loss: Loss) -> bool:
     return bool(loss.intent.part) and loss.intent.origin == UNCONFIRMED and not loss.certain
 
 
-class Order:
-    """The order in which a scribe lets the open transactions' commits into the journal."""
+class Census(NamedTuple):
+    """What the writer's database says of some transactions."""
 
-    def __init__(self) -> None:
-        self._placed: dict[Version, bool] = {}
-        """In the order of their places, and whether each is known to have committed."""
-        self._inherited = False
-        self.left_out_through: Version = 0
-        """No transaction above this has been left out."""
+    running: frozenset[str]
+    """The backends that have not ended, and so still hold their locks."""
+    committed: frozenset[Version]
+    """Of the versions that were asked about. They were looked for after the backends."""
+    floor: Version
+    """As `Floors.rows`, or 0 if the tables take no commits."""
+    placings: int
 
-    def __contains__(self, version: Version) -> bool:
-        return version in self._placed
+    def is_of_the_primary(self, writer: SiteState) -> bool:
+        """Otherwise the database has been deposed, has gone backwards or is yet to be checked, and proves nothing."""
+        news = writer.incarnations.get(0)
+        return self.floor >= max(1, writer.marks.get("rows", 0), writer.owed(0), news.announced if news else 0)
 
-    def has_committed(self, version: Version) -> bool:
-        return self._placed.get(version, False)
+    def outcomes(self, placed: Iterable[Intent]) -> dict[Version, Fate]:
+        """Of those that have ended. One that an earlier life of the database may have committed is `UNKNOWN`."""
+        fates = {}
+        for intent in placed:
+            if intent.version in self.committed:
+                fates[intent.version] = Fate.COMMITTED
+            elif intent.placement and intent.placement.backend not in self.running:
+                fates[intent.version] = Fate.REFUSED if intent.version > self.floor else Fate.UNKNOWN
+        return fates
 
-    def place(self, version: Version) -> None:
-        """From here on it may commit, so any that is placed later may build on it."""
-        self._placed.setdefault(version, False)
+    def admits(self, placement: Placement) -> bool:
+        """A failover may apply it from now on, so it must be as fit as if it committed at this moment."""
+        return placement.backend in self.running and placement.placings == self.placings
 
-    def inherit(self, versions: Iterable[Version]) -> None:
-        """Those of earlier epochs. One that built on another drew its versions after that one had committed."""
-        self._placed, self._inherited = dict.fromkeys(sorted(versions), False) | self._placed, True
 
-    def decide(self, fates: Iterable[tuple[Version, Fate]], all_open: Iterable[Version]) -> dict[Version, Fate]:
-        """Takes what has become known of some open transactions, and returns the fates to record now, in order."""
-        decided: dict[Version, Fate] = {}
-        for version, fate in fates:
-            if fate == Fate.COMMITTED:
-                self._placed[version] = True
-            elif fate == Fate.REFUSED and not self._placed.get(version):
-                self._placed.pop(version, None)
-                decided[version] = fate
-            else:  # Nobody can say how it ended, nor which of the others built on it.
-                self._placed.clear()
-                decided = dict.fromkeys(all_open, Fate.PRESUMED if fate == Fate.REFUSED else fate) | decided
-                self.left_out_through = max(self.left_out_through, *decided)
-                break
-        while self._inherited and self._placed and self._placed[first := next(iter(self._placed))]:
-            del self._placed[first]
-            decided[first] = Fate.COMMITTED
-        return decided
+def fate_if_absent(transaction: Intent, *, restarted: bool, gone_back: bool) -> Fate:
+    """For one that the database lacks and has barred. Since its intent, that may have `restarted` or `gone_back`."""
+    if not transaction.placement:
+        return Fate.PRESUMED if gone_back else Fate.REFUSED
+    return Fate.COMMITTED if gone_back or (restarted and not transaction.placement.partial) else Fate.REFUSED
+
+
+def in_doubt_together(fates: Mapping[Version, Fate]) -> dict[Version, Fate]:
+    """For the transactions with no place that earlier epochs left open. Those of release 0.6.1 may have built on each
+    other, so they are recorded in the order of their versions, and are all left out if one may have been lost."""
+    lost = Fate.PRESUMED in fates.values()
+    return {version: Fate.PRESUMED if lost else fates[version] for version in sorted(fates)}
 
 
 def is_row(key: Key) -> bool:

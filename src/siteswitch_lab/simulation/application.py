@@ -3,12 +3,13 @@
 import asyncio
 import contextlib
 import random
-from collections.abc import Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 
 from siteswitch.adoption.connections import carrying
-from siteswitch.guard import OutcomeUnknown, Refused
+from siteswitch.guard import Guard, OutcomeUnknown, Refused
 from siteswitch.protocol.cases import LOST, newest_by_key
 from siteswitch.protocol.holes import is_hole
+from siteswitch.protocol.journal import Placement
 from siteswitch.protocol.keys import Key, Revision
 from siteswitch.protocol.lost_writes import REPLACED
 from siteswitch.protocol.versions import Version, epoch_of, show
@@ -23,28 +24,51 @@ _NAMES = [f"row-{number}" for number in range(12)]
 _PER_SECOND = 4
 _PATIENCE_SECONDS = 20.0
 _LOOK_SECONDS = 0.05
+_LOCK_SECONDS = 0.01
 
 
 async def transact(
-    world: World, web: str, names: Sequence[str], *, deletes: int = 0, reads: Sequence[str] = (), tells: bool = True
+    world: World,
+    web: str,
+    names: Sequence[str],
+    *,
+    deletes: int = 0,
+    reads: Sequence[str] = (),
+    tells: bool = True,
+    partial: bool = False,
+    breaks_after: float | None = None,
 ) -> Transaction:
-    """The first `deletes` of its rows are deleted."""
-    site, number = world.nodes[web][0], len(world.transactions)
-    heads = {(KIND, name): world.storage.sites[site].rows[0].head((KIND, name)) for name in (*names, *reads)}
+    """The first `deletes` of its rows are deleted. Its connection `breaks_after` it has held their locks that long."""
+    site = world.nodes[web][0]
+    database, number = world.storage.sites[site].rows[0], next(world.storage.backends)
+    while not database.backends.begin(backend := f"backend {number}", {(KIND, name) for name in names}):
+        await asyncio.sleep(_LOCK_SECONDS)
+    heads = {(KIND, name): database.head((KIND, name)) for name in (*names, *reads)}
     rows = [(KIND, name, b"" if index < deletes else b"secret %d" % number) for index, name in enumerate(names)]
     built_on = {key: head.version if head else 0 for key, head in heads.items()}
-    undone = world.storage.sites[site].rows[0].undone
-    transaction = Transaction(world.storage.connect(site).rows[0], rows, built_on, undone, tells)
+    placement = Placement(backend, database.backends.placings, partial)
+    transaction = Transaction(world.storage.connect(site).rows[0], rows, built_on, placement, tells)
     world.transactions.append(transaction)
-    with contextlib.suppress(OutcomeUnknown, Gone, *FAULTS):
+    if breaks_after is not None:
+        world.loop.call_later(breaks_after, database.backends.end, backend)
+    with contextlib.suppress(OutcomeUnknown, Gone):
         try:
             if guard := world.services.get(web):
-                steps = carrying.carry(transaction, rows, lambda step: step(guard.transactions))
-                await world.ask(web, steps, _PATIENCE_SECONDS)
-                transaction.outcome, transaction.decided_by = "acknowledged", world.journal_end()
-        except Refused:
+                await world.ask(web, _commit(transaction, guard), _PATIENCE_SECONDS)
+                transaction.outcome = "acknowledged"
+        except (Refused, *FAULTS):
             transaction.outcome = "refused"
+    database.backends.end(backend)
     return transaction
+
+
+async def _commit(transaction: Transaction, guard: Guard) -> None:
+    async def on_loop(step: Callable[[carrying.Transactions], Awaitable[object]]) -> object:
+        if transaction.has_ended and not transaction.tells:
+            raise OutcomeUnknown("Its process has fallen silent.")
+        return await step(guard.transactions)
+
+    await carrying.carry(transaction, transaction.rows, on_loop)
 
 
 async def run_application(world: World) -> None:
@@ -64,7 +88,10 @@ async def run_application(world: World) -> None:
 
 async def _any_transaction(world: World, web: str, dice: random.Random) -> None:
     read, *names = dice.sample(_NAMES, dice.randint(2, 5))
-    await transact(world, web, names, deletes=int(dice.random() < 0.2), reads=[read], tells=dice.random() < 0.97)
+    deletes, tells, partial = int(dice.random() < 0.2), dice.random() < 0.9, dice.random() < 0.1
+    breaks_after = dice.uniform(0, 0.1) if dice.random() < 0.1 else None
+    options = {"tells": tells, "partial": partial}
+    await transact(world, web, names, deletes=deletes, reads=[read], breaks_after=breaks_after, **options)
 
 
 async def watch_tables(world: World) -> None:
@@ -81,7 +108,7 @@ async def watch_tables(world: World) -> None:
             if known.standing != "member" or not rows.serves_tables(Floors(max(known.floor, 1), known.owed(0))):
                 continue
             writes = rows.tables.writable and state.writer == name and state.epoch == rows.tables.epoch
-            answered = sum(one.outcome == "acknowledged" for one in world.transactions) if writes else 0
+            answered = sum(one.must_last for one in world.transactions) if writes else 0
             seen = [rows.head((KIND, row)) for row in _NAMES], len(rows.tables.losses), state.epoch, writes, answered
             if sound.get(name) == seen:
                 continue
@@ -149,9 +176,9 @@ def _broken(world: World, rows: MemoryRows) -> Iterator[tuple[Key, Version, str]
 
 def _lacking(world: World, rows: MemoryRows) -> Iterator[tuple[Revision, str]]:
     for transaction in world.transactions:
-        for revision in transaction.revisions if transaction.outcome == "acknowledged" else ():
+        for revision in transaction.revisions if transaction.must_last else ():
             if not _has(world, rows, revision.key, revision.version):
-                yield revision, f"{revision.key[1]} {show(revision.version)} was acknowledged, and is not there"
+                yield revision, f"{revision.key[1]} {show(revision.version)} was shown, and is not there"
 
 
 def _was_replaced(world: World, rows: MemoryRows, key: Key, version: Version) -> bool:
@@ -163,15 +190,16 @@ def _was_replaced(world: World, rows: MemoryRows, key: Key, version: Version) ->
 
 
 def _lost_updates(world: World, listed: dict[Key, Version]) -> Iterator[str]:
-    """A later head proves nothing of an acknowledged row, unless its transaction had seen that row."""
+    """A later head proves nothing of a row that was shown, unless its transaction had seen that row."""
     lost = {version for site in world.storage.sites.values() for version in site.rows[0].tables.losses}
-    rows = [(row, one) for one in world.transactions if one.outcome == "acknowledged" for row in one.revisions]
-    newest: dict[Key, Version] = {}
+    rows = [(row, one) for one in world.transactions if one.must_last for row in one.revisions]
+    newest: dict[Key, tuple[Version, Placement | None]] = {}
     for row, transaction in sorted(rows, key=lambda pair: pair[0].version):
         if row.version not in lost:
-            if (before := newest.get(row.key, 0)) > max(transaction.built_on[row.key], listed.get(row.key, 0)):
+            before, whose = newest.get(row.key, (0, None))
+            if whose != transaction.placement and before > max(transaction.built_on[row.key], listed.get(row.key, 0)):
                 yield f"{row.key[1]} {show(row.version)} replaced {show(before)} without having seen it"
-            newest[row.key] = row.version
+            newest[row.key] = row.version, transaction.placement
 
 
 def offences(world: World, gone: set[Version]) -> Iterator[str]:
@@ -195,11 +223,10 @@ def offences(world: World, gone: set[Version]) -> Iterator[str]:
             is_accounted = version <= listed.get(key, 0) or _was_replaced(world, rows, key, version)
             if not ((is_touched(version) and is_accounted) or version in gone):
                 yield f"at {name}, {why}"
-        for transaction in world.transactions:
-            if transaction.outcome == "refused" and any(
-                r.version in rows.tables.revisions for r in transaction.revisions
-            ):
-                yield f"at {name}, the refused transaction {show(transaction.revisions[0].version)} took effect"
+    refused = {one.placement for one in world.transactions if one.outcome == "refused"}
+    for one in world.transactions:
+        if one.placement in refused and any(row.version in world.storage.committed for row in one.revisions):
+            yield f"the refused transaction {show(one.revisions[0].version)} took effect"
     unsettled = {row.key for one in world.transactions for row in one.revisions if row.version in gone}
     for key in ((KIND, name) for name in _NAMES):
         if key not in unsettled and len({site.rows[0].head(key) for site in sites.values()}) > 1:

@@ -53,10 +53,8 @@ class Custody:
         return bool(resend.request) and any(self._storage.committed[v].request == resend.request for v in kept)
 
     def _has_ended(self, write: Revision) -> bool:
-        if is_row(write.key) and not any(
-            one.outcome == "acknowledged" and write in one.revisions for one in self._world.transactions
-        ):
-            return True  # An unanswered transaction is undone.
+        if is_row(write.key) and not any(one.must_last and write in one.revisions for one in self._world.transactions):
+            return True  # It was neither shown nor acknowledged.
         if self._was_refused(write):
             return True
         for one in self._world.transactions:

@@ -14,6 +14,7 @@ from siteswitch_lab.simulation.links import Links, resolve
 from siteswitch_lab.simulation.loop import Process, VirtualLoop
 from siteswitch_lab.simulation.transaction import Transaction
 
+_IDLE_SECONDS = 15.0
 _TIMEOUT_SECONDS = {"rows": 5.0, "casebook": 5.0, "content": 10.0, "blobs": 10.0, "cache": 0.45}
 _NAME_AN_EPOCH = {"copy_in", "apply", "strand", "release", "lift_undone", "rewind"}
 
@@ -89,7 +90,10 @@ class Remote:
         return put_all if self._server.role == "content" else None
 
     async def transaction(self, rows: list[Any], over: dict[Any, int]) -> Transaction:
-        return Transaction(self, rows, over, self._server.store.undone)
+        """A repair's own, whose connection does not outlive its process for long."""
+        placement, server = await self.begin_over(over), self._server
+        self._loop.after(_IDLE_SECONDS, self._loop.outside, server.store.backends.end, placement.backend)
+        return Transaction(self, rows, over, placement)
 
     def scan(self, *args: Any) -> Any:
         if self._server.role == "rows":

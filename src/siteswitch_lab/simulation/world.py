@@ -1,6 +1,7 @@
 """A whole deployment: the production keepers, scribes, auditors, controllers and guards, on simulated machines."""
 
 import asyncio
+import copy
 import random
 from collections.abc import Coroutine
 from typing import Any, TypeVar
@@ -11,9 +12,9 @@ from siteswitch.guard import Guard
 from siteswitch.journal.keeper import Keeper
 from siteswitch.node.answering import describing, probing
 from siteswitch.node.services import SERVICES, Service
-from siteswitch.protocol.journal import Carriage, Fate, State
-from siteswitch.protocol.keys import Revision, Write
-from siteswitch.protocol.versions import Version, epoch_of
+from siteswitch.protocol.journal import Carriage, Fate, Placement, State
+from siteswitch.protocol.keys import Result, Revision, Verdict, Write
+from siteswitch.protocol.versions import Version, epoch_of, show
 from siteswitch.site import Site
 from siteswitch_lab.simulation.disks import Disk
 from siteswitch_lab.simulation.events import Events
@@ -21,6 +22,7 @@ from siteswitch_lab.simulation.layout import SITES, Layout
 from siteswitch_lab.simulation.links import Links, Listener, SimulatedNetwork, resolve
 from siteswitch_lab.simulation.loop import Process, VirtualLoop
 from siteswitch_lab.simulation.storage import Storage
+from siteswitch_lab.simulation.transaction import Transaction
 
 T = TypeVar("T")
 
@@ -43,6 +45,7 @@ class World:
         self.network = SimulatedNetwork(loop, self.links, events)
         self.storage = Storage(layout, loop, self.links, events, self.dice("storage"))
         self.storage.on_uncommitted = self._note_if_applied
+        self.storage.on_commit, self.storage.on_applied_rows = self._note_shown, self._note_applied_transaction
         self.network.lag_seconds = lambda store: self.storage.weather.lag_seconds.get(store, 0)
         self.nodes: dict[str, tuple[str, str]] = {
             name: (place_name, role)
@@ -59,8 +62,8 @@ class World:
         """The operations that truly moved the writer."""
         self.opened_by: dict[int, str] = {}
         """For each epoch that acknowledged a write, the operation that gave its site the writing."""
-        self.transactions: list[Any] = []
-        """Every `application.Transaction` that was begun."""
+        self.transactions: list[Transaction] = []
+        """Every one that was begun, and a copy for each further try of one that a recovery has applied."""
         self._lives = 0
         self._asked: dict[str, list[asyncio.Future[Any]]] = {}
 
@@ -113,6 +116,28 @@ class World:
         if version in storage.committed:
             storage.applied.add(version)
             self.events.reach("an early put was applied that no database had committed")
+
+    def _begun_as(self, placement: Placement) -> Transaction | None:
+        """None for a repair's own."""
+        return next((one for one in self.transactions if one.placement == placement), None)
+
+    def _note_shown(self, placement: Placement) -> None:
+        if begun := self._begun_as(placement):
+            begun.decided_by = self.journal_end()
+
+    def _note_applied_transaction(self, site: str, revisions: list[Revision]) -> None:
+        """A database has been given rows that none had committed. The journal must hold their transactions' places."""
+        entries = (entry for disk in self.disks.values() for entry in disk.entries(min(r.version for r in revisions)))
+        places = {first: placement for entry in entries for first, placement in entry.records().placed.items()}
+        for row in revisions:
+            if not (first := max((version for version in places if version <= row.version), default=0)):
+                self.events.offend("whole_transactions", f"{row.key[1]} {show(row.version)} was applied with no place")
+            elif first == row.version and (begun := self._begun_as(places[first])):
+                self.transactions.append(applied := copy.copy(begun))
+                applied.revisions, applied.outcome = begun.numbered(first), "unknown"
+                applied.decided_by = self.journal_end()
+            self.storage.note_verdict(site, Write(row), Verdict(Result.REPLACED))
+        self.events.reach("a transaction was applied that no database had committed")
 
     def new_disk(self) -> Disk:
         def has_power() -> bool:

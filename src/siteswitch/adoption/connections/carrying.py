@@ -1,6 +1,6 @@
 """Carries a transaction of adopted tables through the journal, around its commit in the database.
 
-Its rows are made safe while it holds their locks. Its outcome is made safe after the commit, with no lock held.
+Its rows and its place are made safe while it holds their locks, and that decides it. See `protocol/transactions.py`.
 """
 
 import asyncio
@@ -11,18 +11,19 @@ from functools import partial
 from typing import Any, Protocol
 
 from siteswitch.adoption.connections.proofs import Proofs
-from siteswitch.adoption.connections.seen import Seen
+from siteswitch.adoption.connections.withdrawing import Tries, withdraw
 from siteswitch.guard.errors import OutcomeUnknown, Refused, Unavailable, WrongSite, asking_the_database
 from siteswitch.guard.write.writes import FENCED_S, Writer
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.adoptions import Numbers
-from siteswitch.protocol.journal import Fate, Intent
+from siteswitch.protocol.journal import Fate, Intent, Placement
 from siteswitch.protocol.messages.scribes import Amend, AwaitEarlier, Carry, Conclude, Extend, NoteTables
 from siteswitch.protocol.messages.sequels import BeginSequel, EndSequel, KeepSequel
 from siteswitch.protocol.transactions import DELETED_SINCE, MAX_BYTES, intent_for
-from siteswitch.protocol.versions import Version
+from siteswitch.protocol.versions import Version, epoch_of
 from siteswitch.runtime import clock, sealing
 from siteswitch.runtime.retry import persist
+from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.stores.base import Floors
 from siteswitch.stores.carrying import carrying
@@ -37,13 +38,23 @@ PIECE_BYTES = 512 << 10
 _SMALL_BYTES = 4 << 20
 """Beyond any of these, a transaction does its slow work before it takes its place, so that no other waits for it."""
 _CONFIRM_S = 15.0
+_RESEND_S = 3.5
+"""A call that got no answer is repeated for this long, in which a spare scribe takes over."""
+_AGAIN_S = 0.05
 _KEY_KEPT_S = 1.0
 _SEQUEL_BEAT_S = 1.0
+_UNCONFIRMED = "The transaction was committed, but the journal has not confirmed that to every site."
 _NO_WRITES = "This site's database takes no writes just now."
 
 
 class Pending(Protocol):
     """The database's side of a transaction that is ready to commit. Its rows get the versions from `first` on."""
+
+    async def vet(self) -> Placement | None:
+        """None if it is not fit to commit. From here on no error can free its locks, except by ending it."""
+
+    async def expect_in_time(self) -> None:
+        """Raises if it will never be fit."""
 
     async def add(self, first: Version) -> bool:
         """Add the revisions, and hold up nobody. False if a row has a higher version already."""
@@ -65,41 +76,62 @@ async def carry(
 
     With `deletes` it has run a DELETE, which may have matched nothing, or whose key it may have used again.
     """
-    first: Version = 0
+    tries = Tries()
     try:
         key = await on_loop(Transactions.prepare)
         intent = intent_for([(kind, name, not data) for kind, name, data in rows], sealing.seal_actor(key, actor))
-        size, retry_until = sum(len(data) for _, _, data in rows), None
+        size = sum(len(data) for _, _, data in rows)
         seal = partial(sealing.seal, key, intent.names, [data for _, _, data in rows])
         sealed = seal() if size <= _SMALL_BYTES else await on_loop(lambda _: asyncio.to_thread(seal))
         small = len(rows) <= SMALL_ROWS and size <= _SMALL_BYTES and len(sealed) <= PIECE_BYTES
-        while True:
-            first, floors = await on_loop(partial(Transactions.intend, intent=intent, sealed=sealed, small=small))
-            placed = small or (await pending.add(first) and await on_loop(partial(Transactions.place, version=first)))
-            if placed and await pending.seal(first, floors, added=not small):
-                break
-            retry_until = retry_until or clock.now() + FENCED_S
-            if not small or clock.now() > retry_until:
-                await on_loop(Transactions.refuse)
-            await on_loop(partial(Transactions.abandon, version=first))
-    except BaseException:
-        undone = False
+        placement = await _seal(pending, on_loop, tries, intent, sealed, small=small)
+    except BaseException as error:
         try:
-            undone = await pending.roll_back()
-        finally:  # The rollback may be cancelled too. Neither step suspends, so no further cancel can stop it.
-            if first:
-                await on_loop(partial(Transactions.abandon if undone else Transactions.fall_silent, version=first))
+            tries.ended = await pending.roll_back()
+        finally:  # The rollback may be cancelled too. This step does not suspend, so no further cancel can stop it.
+            if tries.version:
+                await on_loop(partial(Transactions.abandon, version=tries.version))
+        if tries.backend and isinstance(error, Exception):
+            await on_loop(partial(Transactions.expect_withdrawn, tries=tries, cause=error))
         raise
-    await pending.commit()
+    first = tries.version
     try:
-        await on_loop(partial(Transactions.conclude, version=first, deletes=deletes or intent.deleted))
+        await pending.commit()
+    except BaseException:
+        await on_loop(partial(Transactions.lose_track, version=first))
+        raise
+    try:
+        concluding = partial(Transactions.conclude, deletes=deletes or intent.deleted, is_partial=placement.partial)
+        await on_loop(partial(concluding, version=first))
     except Refused as error:
-        raise OutcomeUnknown("The transaction was committed, but a failover may still lose it.") from error
-    return int(first) + len(rows) - 1
+        raise OutcomeUnknown(_UNCONFIRMED) from error
+    return first + len(rows) - 1
+
+
+async def _seal(
+    pending: Pending, on_loop: OnLoop, tries: Tries, intent: Intent, sealed: bytes, *, small: bool
+) -> Placement:
+    """Returns once its place is safe, and only the commit is left."""
+    retry_until = None
+    while True:
+        if placement := await pending.vet():
+            place = placement if small else None
+            floors = await on_loop(partial(Transactions.intend, tries=tries, intent=intent, sealed=sealed, place=place))
+            if tries.version and not small and await pending.add(tries.version):
+                place = await on_loop(partial(Transactions.place, tries=tries, placement=placement))
+            if tries.version and place and await pending.seal(tries.version, floors, added=not small):
+                return placement
+        # A large one's revisions cannot be added again under other versions.
+        hopeless = bool(tries.version and not small) or clock.now() > (retry_until or math.inf)
+        await on_loop(partial(Transactions.pause, tries=tries))
+        await pending.expect_in_time()
+        if hopeless:
+            await on_loop(Transactions.refuse)
+        retry_until = retry_until or clock.now() + FENCED_S
 
 
 class Transactions:
-    """The journal's side. A refusal need not be safe before it is told, since nothing applies an undecided one."""
+    """The journal's side."""
 
     def __init__(self, site: Site, writer: Writer) -> None:
         self._site, self._writer, self._lease = site, writer, writer.lease
@@ -110,7 +142,6 @@ class Transactions:
         """And that these live, until they end."""
         self._key, self._key_read_at = b"", -math.inf
         self._known_to_readers: Version = 0
-        self._seen = Seen(site, self._lease)
 
     async def proofs(self, challenge: str) -> Proofs:
         proofs, tables = Proofs(challenge), self._site.stores.tables()
@@ -152,6 +183,11 @@ class Transactions:
             if problem := standing.shortfall(self._writer.floors(), flawed=gaps_too and standing.gaps):
                 raise Unavailable(problem)
 
+    async def expect_writer(self) -> None:
+        """It asks the scribe only if this process has not heard that its site writes."""
+        if not ((state := self._lease.holder.state) and state.writer == self._site.name):
+            await self._writer.admission.expect()
+
     async def expect_delete(self) -> None:
         """A transaction that has run a DELETE is refused, rather than committed, if it could not be acknowledged."""
         await self._floors()
@@ -163,7 +199,8 @@ class Transactions:
                 await self._site.stores.rows[0].set_bookmark(DELETED_SINCE.format(void), "yes")
 
     async def await_earlier(self, *, deletes: bool = False) -> None:
-        """For a transaction whose writes matched no row. Another may have done its work, and not be acknowledged yet.
+        """For a transaction whose writes matched no row. It has no intent to show that this site is still the writer.
+        And another may have deleted its rows, and not be acknowledged yet.
 
         Returns once all that it can have seen could be acknowledged too.
         """
@@ -180,10 +217,6 @@ class Transactions:
                 return
         await self._writer.admission.expect()
         raise Unavailable("The journal did not confirm the transactions that this one may have seen. Run it again.")
-
-    async def await_seen(self) -> None:
-        """After a read, and before anybody is shown its result."""
-        await self._seen.await_safe()
 
     async def announce(self, changed: dict[str, bool]) -> None:
         """The journal must know that these tables have changed before it holds anything that builds on that."""
@@ -243,66 +276,95 @@ class Transactions:
         await self._floors()
         return (await self._writer.admission.admit(intents))[0], self._writer.floors()
 
-    async def intend(self, intent: Intent, sealed: bytes, *, small: bool) -> tuple[Version, Floors]:
-        """Returns once its values are safe. A small one has taken its place."""
-        admitting = self._site.tasks.spawn(self._intend(intent, sealed, small=small))
+    async def intend(self, tries: Tries, intent: Intent, sealed: bytes, place: Placement | None) -> Floors:
+        """Returns once its values are safe, and the `place` of a small one. `tries` then has its version, if any."""
+        admitting = self._site.tasks.spawn(self._intend(tries, intent, sealed, place))
         try:
-            answer = await asyncio.shield(admitting)
-        except asyncio.CancelledError:
-            admitting.add_done_callback(self._abandon_unheard)
+            refusal = await asyncio.shield(admitting)
+        except asyncio.CancelledError:  # Nobody will be told the version, so it can never commit.
+            admitting.add_done_callback(lambda _: self._site.tasks.spawn(self.abandon(tries.version)))
             raise
-        if isinstance(answer, Refused):
-            raise answer
-        return answer
+        if refusal:
+            raise refusal
+        return self._writer.floors()
 
-    async def _intend(self, intent: Intent, sealed: bytes, *, small: bool) -> tuple[Version, Floors] | Refused:
+    async def _intend(self, tries: Tries, intent: Intent, sealed: bytes, place: Placement | None) -> Refused | None:
         """The guard's own task, which outlives a cancelled caller. A refusal is its result, and not its failure."""
+        tries.since = tries.since or self._lease.holder.safe
         try:
-            return await self._make_safe(intent, sealed, small=small)
+            await self._admit(tries, intent, partial(Carry, sealed=sealed if place else b"", placement=place), place)
+            if tries.version and not place:
+                await self._send_pieces(tries.version, sealed)
         except Refused as refusal:
             return refusal
+        return None
 
-    def _abandon_unheard(self, admitting: asyncio.Task[tuple[Version, Floors] | Refused]) -> None:
-        """Nobody has been told this version, so it can never commit."""
-        if not (admitting.cancelled() or admitting.exception() or isinstance(answer := admitting.result(), Refused)):
-            self._site.tasks.spawn(self.abandon(answer[0]))
+    async def _admit(self, tries: Tries, intent: Intent, call: Callable[..., Carry], place: Placement | None) -> None:
+        deadline = clock.now() + _RESEND_S
+        while True:
+            try:
+                tries.version = next(iter(await self._writer.admission.admit([intent], call)), 0)
+            except OutcomeUnknown as error:
+                # A second intent of one transaction has the same values, so a failover may apply both.
+                tries.note(place, heard=False)
+                if clock.now() > deadline:
+                    raise Unavailable("The journal did not confirm the transaction.") from error
+                await asyncio.sleep(_AGAIN_S)
+            else:
+                return tries.note(place if tries.version else None, heard=True)
 
-    async def _make_safe(self, intent: Intent, sealed: bytes, *, small: bool) -> tuple[Version, Floors]:
+    async def _send_pieces(self, version: Version, sealed: bytes) -> None:
+        with contextlib.ExitStack() as at_work:
+            at_work.enter_context(self._writer.admission.storing(version, MAX_BYTES))
+            for index, start in enumerate(range(0, len(sealed), PIECE_BYTES)):
+                if not await self._extend(Extend(self._site.name, version, index, sealed[start : start + PIECE_BYTES])):
+                    await self.abandon(version)
+                    await self.refuse()
+            self._at_work[version] = at_work.pop_all()
+
+    async def place(self, tries: Tries, placement: Placement) -> Placement | None:
+        """For a large one. Returns the placement once that is safe."""
+        placed = False
         try:
-            [version] = await self._writer.admission.admit([intent], partial(Carry, sealed=sealed if small else None))
-        except OutcomeUnknown as error:  # Unlike a lone delete, it can take effect only by committing.
-            raise Unavailable("The journal did not confirm the transaction.") from error
-        if not small:
-            with contextlib.ExitStack() as at_work:
-                at_work.enter_context(self._writer.admission.storing(version, MAX_BYTES))
-                for index, start in enumerate(range(0, len(sealed), PIECE_BYTES)):
-                    if not await self._extend(version, index, sealed[start : start + PIECE_BYTES]):
-                        await self.abandon(version)
-                        await self.refuse()
-                self._at_work[version] = at_work.pop_all()
-        return version, self._writer.floors()
-
-    async def place(self, version: Version) -> bool:
-        try:
-            return await self._extend(version, 0, b"")
+            placed = await self._extend(Extend(self._site.name, tries.version, placement=placement))
         finally:
-            await self.fall_silent(version)
+            tries.note(placement, heard=placed)
+            self._fall_silent(tries.version)
+        return placement if placed else None
 
-    async def fall_silent(self, version: Version) -> None:
+    def _fall_silent(self, version: Version) -> None:
         if at_work := self._at_work.pop(version, None):
             at_work.close()
 
-    async def _extend(self, version: Version, index: int, sealed: bytes) -> bool:
+    async def _extend(self, call: Extend) -> bool:
         with contextlib.suppress(Unreachable):
-            return bool(await self._amend(Extend(self._site.name, version, index, sealed, last=not sealed)))
+            return bool(await self._amend(call))
         return False
 
     async def _amend(self, call: Amend) -> Version:
         return await self._site.journal.amend(call, lambda: self._lease.holder.state)
 
     async def abandon(self, version: Version) -> None:
-        await self.fall_silent(version)
-        self._writer.admission.settle(version, Fate.REFUSED)
+        if version:
+            self._fall_silent(version)
+            self._writer.admission.settle(version, Fate.REFUSED)
+
+    async def pause(self, tries: Tries) -> None:
+        """Between two tries. It raises unless this site takes writes."""
+        version, tries.version = tries.version, 0
+        await self.abandon(version)
+        await self._writer.admission.expect()
+        if not version:
+            await asyncio.sleep(_AGAIN_S)
+
+    async def expect_withdrawn(self, tries: Tries, cause: Exception) -> None:
+        """Before the client is told of an error, which it will take to mean that nothing has changed."""
+        if not await withdraw(self._site, self._lease, tries):
+            raise OutcomeUnknown("The transaction was rolled back, but a failover may still apply it.") from cause
+
+    async def lose_track(self, version: Version) -> None:
+        """Its COMMIT got no answer, so the scribe is to ask the database."""
+        self._writer.admission.settle(version, Fate.UNKNOWN)
 
     async def refuse(self) -> None:
         """Later transactions fail at once for as long as rows are lacking. Their locks would keep those rows out."""
@@ -310,21 +372,43 @@ class Transactions:
         self._refused = True
         raise Unavailable(_NO_WRITES)
 
-    async def conclude(self, version: Version, *, deletes: bool) -> None:
-        """Return once the journal safely says that it committed, and every reader has heard of its deletes."""
+    async def conclude(self, version: Version, *, deletes: bool, is_partial: bool) -> None:
+        """After its commit. Only one that `deletes` or `is_partial` waits for its outcome to be safe."""
         try:
             async with asyncio.timeout(_CONFIRM_S):
-                entry = 0
-                with contextlib.suppress(Unreachable):
-                    entry = await self._amend(Conclude(self._site.name, version))
-                if not (entry := entry or await persist(partial(self._committed_in, version), _CONFIRM_S)):
-                    raise OutcomeUnknown("The transaction was committed here, but a failover has left it out.")
                 if deletes:
-                    await self._writer.acknowledge_delete(entry, _CONFIRM_S)
+                    return await self._conclude_delete(version)
+                if is_partial:
+                    await self._safe_outcome(version)
                 else:
-                    await self._lease.outlast_old_writer(entry)
+                    self._writer.admission.settle(version, Fate.COMMITTED)
+                return await self._lease.outlast_old_writer(version)
         except (Unreachable, TimeoutError) as error:
-            raise OutcomeUnknown("The transaction was committed, but a failover may still lose it.") from error
+            raise OutcomeUnknown(_UNCONFIRMED) from error
+
+    async def _conclude_delete(self, version: Version) -> None:
+        """The readers hear of its outcome while that is being made safe."""
+
+        async def tell_readers() -> Version:
+            told = 0
+            with contextlib.suppress(Unreachable):
+                told = await self._amend(Conclude(self._site.name, version, safe=False))
+            if told:
+                await self._writer.acknowledge_delete(told, _CONFIRM_S)
+            return told
+
+        entry, told = await together([self._safe_outcome(version), tell_readers()])
+        if epoch_of(entry) != epoch_of(told):  # A later scribe may have recorded it anew.
+            await self._writer.acknowledge_delete(entry, _CONFIRM_S)
+
+    async def _safe_outcome(self, version: Version) -> Version:
+        """A safe entry by which the journal says that it committed."""
+        entry = 0
+        with contextlib.suppress(Unreachable):
+            entry = await self._amend(Conclude(self._site.name, version, safe=True))
+        if not (entry := entry or await persist(partial(self._committed_in, version), _CONFIRM_S)):
+            raise OutcomeUnknown("The transaction was committed here, but a failover or a restore has left it out.")
+        return entry
 
     async def _committed_in(self, version: Version) -> Version:
         """The safe entry that says so, or 0 if it has another fate."""

@@ -15,14 +15,17 @@ from typing import Any, ClassVar, NamedTuple, TypeVar
 
 from siteswitch.adoption.connections.carrying import OnLoop, Row, Transactions, carry
 from siteswitch.adoption.connections.proofs import Proofs
+from siteswitch.adoption.connections.views import View
 from siteswitch.guard import arguments
-from siteswitch.guard.errors import GuardError, InvalidRequest, OutcomeUnknown, Unavailable
+from siteswitch.guard.errors import InvalidRequest, OutcomeUnknown, Unavailable
 from siteswitch.protocol.adoptions import Numbers
+from siteswitch.protocol.journal import Placement
 from siteswitch.protocol.transactions import (
     MAX_BYTES,
     MAX_NAMES_BYTES,
     MAX_ROW_NAME_BYTES,
     MAX_ROWS,
+    TABLE,
     WRITING_LEVELS,
     table_of,
 )
@@ -43,8 +46,6 @@ _AWAIT_REPLICA = """SELECT set_config('synchronous_commit', 'on', true) AS a,
                            set_config('client_min_messages', 'warning', true) AS b,
                            pg_logical_emit_message(true, 'siteswitch', '')::text AS c"""
 """Has the commit wait until the replica holds all that the transaction saw, as `make_durable` in sql/locks.sql does."""
-RAISED = "exec_stmt_raise"
-"""The server's routine behind an error that a function has raised. Whatever its code, it may tell of rows."""
 
 
 @dataclass
@@ -133,9 +134,17 @@ async def expect_server(connection: Any, checked: str) -> None:
         raise Unavailable(_DEPOSED)
 
 
+def expect_no_tables(view: View) -> None:
+    """For a read check that was shown no connection, and so cannot tell whether a deposed primary will answer."""
+    if any(kind.startswith(TABLE) for kind in view.tokens):
+        raise InvalidRequest("Pass `expect_read` the connection that will read, or read in a `transaction`.")
+
+
 async def begin(connection: Any) -> None:
+    """At the level that the connection's own transactions have."""
     if getattr(connection, "autocommit", True):
-        await query(connection, "BEGIN ISOLATION LEVEL READ COMMITTED")
+        level = getattr(connection, "isolation_level", None)  # Only psycopg has one beside the session's default.
+        await query(connection, f"BEGIN ISOLATION LEVEL {level.name.replace('_', ' ')}" if level else "BEGIN")
     else:  # It makes psycopg begin now. Otherwise a block of psycopg's own inside would be the outermost, and commit.
         await query(connection, "SHOW transaction_isolation")
 
@@ -237,10 +246,6 @@ class Block:
                 await roll_back(connection, self._savepoint)
         return begun
 
-    def may_show_rows(self, error: BaseException) -> bool:
-        """Whether the error that ends it may tell of what it has read, as a unique violation does."""
-        return self.commits and isinstance(error, Exception) and not isinstance(error, GuardError)
-
     async def leave(self, *, failed: bool) -> None:
         """Unless it `failed`, one that `commits` is then ready for that."""
         if self._open.get(id(self._connection)) is self:
@@ -255,12 +260,10 @@ class Block:
                 raise
 
 
-async def commit(
-    connection: Any, on_loop: OnLoop, *, migration: bool = False, sequel: str = "", has_read: bool = True
-) -> Version:
-    """Once it returns, no failover can undo what the transaction has changed, nor what it `has_read`."""
+async def commit(connection: Any, on_loop: OnLoop, *, migration: bool = False, sequel: str = "") -> Version:
+    """Once it returns, no failover can undo what the transaction has changed."""
     try:
-        rows, wrote, tried, unverified, actor, deletes, proofs, numbers = await _changes(connection, on_loop)
+        rows, wrote, tried, unverified, actor, deletes, proofs, numbers = await _changes(connection, on_loop, migration)
         if deletes := deletes and not migration:
             await on_loop(Transactions.expect_delete)
         if numbers and not migration:
@@ -269,8 +272,6 @@ async def commit(
             await on_loop(lambda journal: journal.await_earlier(deletes=deletes))
             await _expect_in_time(connection)
             await query(connection, _AWAIT_REPLICA)
-        elif (has_read or wrote) and not rows and not migration:
-            await on_loop(Transactions.await_seen)
         if (wrote or tried) and not rows and not migration:  # The triggers may have been lost, too.
             await on_loop(Transactions.expect_whole)
         if unverified:
@@ -282,7 +283,7 @@ async def commit(
         raise
     if rows:
         assert proofs
-        return await carry(_Pending(connection, len(rows), proofs), rows, on_loop, actor, deletes=deletes)
+        return await carry(_Pending(connection, len(rows), proofs, migration), rows, on_loop, actor, deletes=deletes)
     _expect_replicated(await _send_commit(connection))
     return 0
 
@@ -315,15 +316,23 @@ class _Pending:
     connection: Any
     size: int
     proofs: Proofs
+    migration: bool
+
+    async def vet(self) -> Placement | None:
+        # An error undoes the innermost savepoint. Were that the application's, its locks would be freed.
+        await query(self.connection, "SAVEPOINT siteswitch_seal")
+        [(backend, placings, is_partial)] = await query(self.connection, "SELECT * FROM siteswitch_tables.vet_rows()")
+        return Placement(backend, int(placings), is_partial or self.migration) if backend else None
+
+    async def expect_in_time(self) -> None:
+        await _expect_in_time(self.connection)
 
     async def add(self, first: Version) -> bool:
         return await self._ask("add_revisions({}, {}, {})", first, self.size)
 
     async def seal(self, first: Version, floors: Floors, *, added: bool) -> bool:
         call = "seal_rows({}, {}, {}, {}, true, {})" if added else "seal_rows({}, {}, {}, {}, false, {})"
-        if not (sealed := await self._ask(call, first, self.size, floors.tombstones, floors.rows)):
-            await _expect_in_time(self.connection)
-        return sealed
+        return await self._ask(call, first, self.size, floors.tombstones, floors.rows)
 
     async def _ask(self, call: str, first: Version, *more: int) -> bool:
         numbers = (first, *more, self.proofs.of(f"seal {first}"))
@@ -366,7 +375,7 @@ async def _rows(connection: Any, proofs: Proofs | None) -> Sequence[Row]:
     return await query(connection, sql, proofs.of("read")) if proofs else []
 
 
-async def _changes(connection: Any, on_loop: OnLoop) -> _Changes:
+async def _changes(connection: Any, on_loop: OnLoop, migration: bool) -> _Changes:
     settings = """SELECT CASE WHEN current_setting('transaction_read_only') = 'off'
                               THEN current_setting('siteswitch.watched', true) END AS a,
                          current_setting('transaction_isolation') AS b,
@@ -380,6 +389,9 @@ async def _changes(connection: Any, on_loop: OnLoop) -> _Changes:
     if not tried and wrote and installed:
         [(was_reset, has_drawn)] = await query(connection, "SELECT * FROM siteswitch_tables.has_tried()")
         tried = was_reset or has_drawn
+    if tried and isolation != "read committed" and not migration:
+        # At the standby its snapshot is soon out of date, and a serialization failure would have it tried there again.
+        await on_loop(Transactions.expect_writer)
     proofs = None
     if (watched == "on" or was_reset) and installed:
         [(challenge,)] = await query(connection, "SELECT siteswitch_tables.hand_over()")
@@ -394,8 +406,10 @@ async def _changes(connection: Any, on_loop: OnLoop) -> _Changes:
     elif watched == "on":
         raise Unavailable("This site's database is as an earlier release left it. Upgrade the site's auditors first.")
     if rows and isolation not in WRITING_LEVELS:
-        levels = " or ".join(map(str.upper, WRITING_LEVELS))
-        raise InvalidRequest(f"A transaction that changes an adopted table must be {levels}.")
+        raise InvalidRequest(
+            "A transaction that changes an adopted table cannot be SERIALIZABLE: PostgreSQL may refuse it at its "
+            "COMMIT, when a failover could already apply it. Use READ COMMITTED or REPEATABLE READ, with locks."
+        )
     if rows and holds_cursor:  # PostgreSQL would run its query inside the COMMIT, which all later commits wait for.
         raise InvalidRequest(
             "A transaction that changes an adopted table cannot leave a new WITH HOLD cursor open. "

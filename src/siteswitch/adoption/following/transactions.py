@@ -14,7 +14,7 @@ from siteswitch.replication.trust import watch
 from siteswitch.runtime import sealing
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.site import Site
-from siteswitch.stores.carrying import can_carry, carrying
+from siteswitch.stores.carrying import can_carry, carrying, unsealed
 
 
 async def apply_transactions(
@@ -36,8 +36,8 @@ async def apply_transactions(
     keys, revisions, lacking = await store.sealing_keys(), list[Revision](), list[Intent]()
     for one, its_rows in zip(transactions, rows, strict=True):
         if missing := [row for row in its_rows if row.version not in held]:
-            if values := sealing.unseal(keys, one.intent.names, one.sealed):
-                revisions += [Revision(row.key, row.version, row.deleted, values[row.part - 1]) for row in missing]
+            if whole := unsealed(one, keys):
+                revisions += [row for row in whole if row.version not in held]
             else:
                 lacking += [row if row.deleted else as_hole(row) for row in missing]
     if lacking:

@@ -48,6 +48,7 @@ _SCRIPTS = (
     "placing",
     "drafts",
     "carrying",
+    "sealing",
     "lineage",
     "rewrites",
     "adopt",
@@ -361,12 +362,6 @@ class Tables:
         [row] = await self.database.fetch(_STANDING, keys, versions)
         self._life_without_strays = "" if row["stray"] else row["life"]
         return row
-
-    async def newest_above(self, version: Version) -> Version:
-        """The highest version of an adopted row, or 0 if none is above this one."""
-        sql = f"""SELECT version FROM revisions WHERE version > $1 AND position('{TABLE}'::bytea IN key) = 1
-                  ORDER BY version DESC LIMIT 1"""
-        return int(await self.database.value(f"SELECT coalesce(({sql}), 0)", version))
 
     async def unplaced(self) -> dict[Key, tuple[Version, str]]:
         """The rows that their tables cannot take, with the version and the reason."""

@@ -116,4 +116,4 @@ class AutocommitWrapper(HoldingWrapper):
                 raise
             raise Unavailable(reason)
 
-        current().writing(refuse, is_commit=True)
+        current().writing(refuse)

@@ -78,7 +78,7 @@ class Connection:
                 asyncio.get_running_loop().call_later(_LAST_WORDS_S, self.hang_up)
             return
         client.pause(server.is_full or client.is_full or channel.inbox.is_full)
-        server.pause((client.is_full or channel.backend.is_full) and not channel.committing)
+        server.pause(client.is_full and not channel.committing)
 
     def leave_if_deposed(self) -> None:
         """A server that was replaced for its silence may never send what it owes."""

@@ -34,7 +34,7 @@ class Guarded:
 
     async def connect(self) -> None:
         with suppress(Unavailable) if self.drafts else nullcontext():
-            await self._guard.expect_read()  # It finds the primary, too.
+            await self._guard.view()  # It finds the primary, too.
         self._url, self._checked = self._primary.url, self._guard.server
         try:
             await database.connect(self._url, lambda: self._server)
@@ -64,15 +64,11 @@ class Guarded:
     def is_deposed(self) -> bool:
         return bool(self._checked) and not self._is_at_the_primary()
 
-    async def await_seen(self) -> None:
-        if not self.drafts:
-            await self._guard.transactions.await_seen()
-
     def may_read(self) -> bool:
         return self._guard.may_read() and self._is_at_the_primary()
 
     async def expect_read(self) -> None:
-        await self._guard.expect_read()
+        await self._guard.view()
         if not self._is_at_the_primary():
             raise Unavailable("This site's database has a new primary. Connect again.")
 

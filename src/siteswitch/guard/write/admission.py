@@ -223,15 +223,17 @@ class Admission:
             self._site.tasks.spawn(self._site.network.call(scribe, call, 1.0))
 
     async def admit(self, intents: list[Intent], call: Callable[..., Intend | Carry] = Intend) -> Sequence[Version]:
+        """Empty for a transaction that can take no place just now."""
         return [one.version for one in await self._admit(intents, call)]
 
     async def _admit(self, intents: list[Intent], call: Callable[..., Intend | Carry] = Intend) -> Sequence[Numbered]:
         site, started = self._site, clock.now()
+        decisive = bool(intents and (intents[0].deleted or intents[0].names))  # A failover would apply a stray copy.
         patience_s = _NO_SCRIBE_S
         while clock.now() - started < patience_s:
             held = False
             for scribe in self._candidates():
-                attempt = f"{self._name} {next(self._attempts)}" if intents and intents[0].deleted else ""
+                attempt = f"{self._name} {next(self._attempts)}" if decisive else ""
                 try:
                     reply = await self._ask(scribe, call(intents, attempt))
                     answer = reply.answer
@@ -241,7 +243,9 @@ class Admission:
                         patience_s = _HOLD_S
                 if answer == "yes":
                     return _numbered(reply, intents)
-                if answer == "unknown" and intents and intents[0].deleted:
+                if answer == "unfit":
+                    return ()
+                if answer == "unknown" and decisive:
                     raise OutcomeUnknown("The journal did not confirm the delete. A failover may still apply it.")
                 if answer == "elsewhere":
                     raise self._redirect()

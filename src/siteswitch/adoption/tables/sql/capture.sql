@@ -83,9 +83,9 @@ BEGIN
                      SELECT row_number() OVER (), %1$s FROM old_rows t
                      EXCEPT SELECT row_number() OVER (), %1$s FROM new_rows t) vacated (n, name)', naming) USING TG_ARGV[0];
         END IF;
-        -- At another level it cannot commit, and its snapshot may show a column's earlier type.
-        IF current_setting('transaction_isolation') = 'read committed'
-            AND (SELECT whole AND NOT copied FROM adopted WHERE kind = TG_ARGV[0])
+        -- A snapshot from before a change to the table may show a column's earlier type, and its transaction cannot commit.
+        IF (SELECT whole AND NOT copied FROM adopted WHERE kind = TG_ARGV[0])
+            AND NOT (reads_a_snapshot() AND was_redefined(TG_RELID))
         THEN
             IF TG_OP <> 'INSERT' THEN
                 EXECUTE format('INSERT INTO befores SELECT $1, %s, %s FROM old_rows t ON CONFLICT ON CONSTRAINT befores_pkey DO NOTHING',
@@ -138,9 +138,7 @@ BEGIN
         PERFORM place_arrivals();
     END IF;
     IF EXISTS (SELECT FROM pending WHERE xid = NEW.xid AND what = 'removed') THEN
-        PERFORM pg_advisory_xact_lock(21335, -21);
-        INSERT INTO removals SELECT DISTINCT kind FROM pending WHERE xid = NEW.xid AND what = 'removed'
-        ON CONFLICT (kind) DO UPDATE SET token = excluded.token;
+        PERFORM renew_tokens(ARRAY(SELECT DISTINCT kind FROM pending WHERE xid = NEW.xid AND what = 'removed'));
     END IF;
     DELETE FROM pending WHERE xid = NEW.xid;
     PERFORM set_config('siteswitch.watched', 'off', true);

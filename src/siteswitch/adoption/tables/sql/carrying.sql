@@ -47,7 +47,7 @@ BEGIN
     PERFORM keep('notes', coalesce(kept('notes'), '[]') || noted);
     IF EXISTS (SELECT FROM changed() WHERE image IS NOT NULL) THEN
         RETURN true;
-    ELSIF EXISTS (SELECT FROM gaps) OR current_setting('transaction_isolation') <> 'read committed' THEN
+    ELSIF EXISTS (SELECT FROM gaps) OR current_setting('transaction_isolation') = 'serializable' THEN
         RETURN false;
     END IF;
     FOR a IN
@@ -131,6 +131,9 @@ CREATE FUNCTION rows_to_carry(most integer, most_bytes bigint, proof bigint, OUT
 RETURNS SETOF record LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
 BEGIN
     PERFORM expect_guard('read', proof);
+    IF reads_a_snapshot() THEN
+        PERFORM expect_current_snapshot();
+    END IF;
     DELETE FROM pending WHERE xid = pg_current_xact_id() AND what IN ('observed', 'tried');
     IF (SELECT count(*) > most FROM (SELECT DISTINCT p.kind, p.name FROM pending p
                                      WHERE xid = pg_current_xact_id() AND what = 'changed') names) THEN
@@ -163,71 +166,6 @@ BEGIN
     SET CONSTRAINTS ALL IMMEDIATE;
     PERFORM siteswitch_tables.offer_settings();
     RETURN siteswitch_tables.challenge();
-END $$;
-
--- False if a row has a higher version already. Until `seal_rows`, one note of a change keeps the fence shut.
-CREATE FUNCTION add_revisions(first bigint, parts integer, proof bigint) RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER
-WITH SETTINGS SET siteswitch.committing = on AS $$
-DECLARE
-    arrivals revisions[];
-    kinds text[];
-    removed text[];
-BEGIN
-    PERFORM expect_guard('seal ' || first, proof);
-    SELECT array_agg(ROW(first + n - 1, key_of(kind, name), data = '', false, NULL, NULL, NULL, '\x90', data, NULL, NULL,
-                         NULL, NULL, NULL)::revisions),
-           array_agg(DISTINCT kind), array_agg(DISTINCT kind) FILTER (WHERE data = '')
-    INTO arrivals, kinds, removed FROM numbered() WITH ORDINALITY r (kind, name, data, n);
-    -- An older snapshot would show an older fence.
-    IF current_setting('transaction_isolation') <> 'read committed' OR cardinality(arrivals) <> parts THEN
-        RAISE EXCEPTION 'siteswitch cannot seal this transaction: it is not READ COMMITTED, or has changed more rows';
-    END IF;
-    -- A table that is still being filled would let an insert take the place of a row that is yet to come.
-    IF EXISTS (SELECT FROM adopted WHERE NOT whole AND kind = ANY (kinds)) OR EXISTS (SELECT FROM holes)
-        OR EXISTS (SELECT FROM forgotten_changes()) OR NOT add_rows(arrivals)
-    THEN
-        RETURN false;
-    END IF;
-    -- It may have read a row that is out of date, or would overwrite a value that the table has no column for.
-    IF EXISTS (SELECT FROM unplaced) AND (EXISTS (SELECT FROM gaps) OR EXISTS (
-        SELECT FROM unnest(arrivals) r WHERE NOT deleted AND EXISTS (
-            SELECT FROM unplaced u LEFT JOIN waived w USING (kind, name)
-            WHERE u.kind = ANY (kinds) AND u.name = name_in(r.key) AND key_of(u.kind, u.name) = r.key AND w.kind IS NULL
-              AND NOT starts_with(u.problem, 'its generated column ') OFFSET 0)))
-    THEN
-        RETURN false;
-    END IF;
-    WITH done AS (DELETE FROM pending WHERE xid = pg_current_xact_id() AND what = 'changed' RETURNING kind, name)
-    DELETE FROM unplaced u USING done d WHERE (u.kind, u.name) = (d.kind, d.name);
-    INSERT INTO pending SELECT 'removed', unnest(removed) UNION ALL SELECT 'changed', kinds[1];
-    -- A client that freezes now must not keep these heads locked, or the site could never follow another writer.
-    SET LOCAL idle_in_transaction_session_timeout = '15s';
-    RETURN true;
-END $$;
-
--- From here to the commit the transaction holds the gate, so a client that freezes is cut off.
-CREATE FUNCTION seal_rows(first bigint, parts integer, tombstones_floor bigint, rows_floor bigint, added boolean, proof bigint)
-RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
-BEGIN
-    PERFORM expect_guard('seal ' || first, proof);
-    IF NOT added AND NOT add_revisions(first, parts, proof) THEN
-        RAISE SQLSTATE 'SW001';
-    END IF;
-    PERFORM pass_gate();
-    IF NOT EXISTS (SELECT FROM fence WHERE writable AND epoch = first >> 43 AND reached(tombstones_floor, rows_floor))
-        OR is_refused(first)
-        OR NOT began_in_time() OR IS OUTDATED
-        OR EXISTS (SELECT FROM losses WHERE version >= first AND version < first + parts)
-    THEN
-        RAISE SQLSTATE 'SW001';
-    END IF;
-    DELETE FROM pending WHERE xid = pg_current_xact_id() AND what = 'changed';
-    SET LOCAL idle_in_transaction_session_timeout = '2s';
-    SET LOCAL synchronous_commit = on;
-    SET LOCAL client_min_messages = warning;  -- Nothing else tells of a wait for the replica that is cut short.
-    RETURN true;
-EXCEPTION WHEN SQLSTATE 'SW001' THEN
-    RETURN false;
 END $$;
 
 -- Writes a conflict's stranded row, or deletes it, in a transaction that the guard then commits like any other.

@@ -18,6 +18,19 @@ END $$;
 
 CREATE FUNCTION watch_defining() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
 BEGIN
+    -- For `vet_rows`. No lock on a relation would show it that a function was made, or that a table was dropped.
+    IF TG_EVENT = 'sql_drop' THEN
+        PERFORM pg_advisory_xact_lock_shared(21335, -31) FROM pg_event_trigger_dropped_objects() WHERE original AND NOT is_temporary;
+    ELSIF TG_EVENT = 'ddl_command_end' THEN
+        PERFORM pg_advisory_xact_lock_shared(21335, -31) FROM pg_event_trigger_ddl_commands() WHERE schema_name IS DISTINCT FROM 'pg_temp';
+        IF TG_TAG NOT IN (
+            'ALTER TABLE', 'CREATE INDEX', 'ALTER INDEX', 'CREATE TRIGGER', 'ALTER TRIGGER', 'CREATE POLICY', 'ALTER POLICY',
+            'CREATE RULE', 'ALTER RULE', 'CREATE FUNCTION', 'CREATE STATISTICS', 'CREATE CAST', 'ALTER DOMAIN', 'ALTER TYPE',
+            'CREATE FOREIGN TABLE', 'ALTER FOREIGN TABLE')
+        THEN
+            RETURN;
+        END IF;
+    END IF;
     IF NOT has_event_triggers() THEN
         RETURN;
     ELSIF TG_EVENT = 'ddl_command_start' THEN
@@ -37,10 +50,7 @@ END $$;
 -- The first is not enabled always, so that a confined statement, which makes a function of its own, does not pay for it.
 CREATE EVENT TRIGGER siteswitch_defining ON ddl_command_start
 WHEN TAG IN ('CREATE FUNCTION') EXECUTE FUNCTION watch_defining();
-CREATE EVENT TRIGGER siteswitch_defined ON ddl_command_end WHEN TAG IN (
-    'ALTER TABLE', 'CREATE INDEX', 'ALTER INDEX', 'CREATE TRIGGER', 'ALTER TRIGGER', 'CREATE POLICY', 'ALTER POLICY',
-    'CREATE RULE', 'ALTER RULE', 'CREATE FUNCTION', 'CREATE STATISTICS', 'CREATE CAST', 'ALTER DOMAIN', 'ALTER TYPE',
-    'CREATE FOREIGN TABLE', 'ALTER FOREIGN TABLE') EXECUTE FUNCTION watch_defining();
+CREATE EVENT TRIGGER siteswitch_defined ON ddl_command_end EXECUTE FUNCTION watch_defining();
 CREATE EVENT TRIGGER siteswitch_dropped ON sql_drop EXECUTE FUNCTION watch_defining();
 ALTER EVENT TRIGGER siteswitch_defined ENABLE ALWAYS;
 ALTER EVENT TRIGGER siteswitch_dropped ENABLE ALWAYS;

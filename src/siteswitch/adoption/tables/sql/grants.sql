@@ -3,7 +3,7 @@
 
 GRANT USAGE ON SCHEMA siteswitch_tables TO PUBLIC;
 -- For the caller's own transaction. An owner needs `capture` to restore a table from a dump.
-GRANT EXECUTE ON FUNCTION challenge, hand_over, offer_settings, began_in_time, vet_commit, note_changes, capture TO PUBLIC;
+GRANT EXECUTE ON FUNCTION challenge, hand_over, offer_settings, began_in_time, vet_commit, vet_rows, note_changes, capture TO PUBLIC;
 -- It has only its caller's rights. Rows are placed through it as their table's owner.
 GRANT EXECUTE ON FUNCTION under_settings TO PUBLIC;
 -- With the guard's proof.

@@ -454,8 +454,9 @@ BEGIN
         SELECT v FROM unnest(keys, versions) d (k, v)
         WHERE coalesce((SELECT last_delete FROM heads WHERE key = k), 0) < v
           AND NOT EXISTS (SELECT FROM losses WHERE version = v OFFSET 0));
-    tokens := (SELECT coalesce(jsonb_object_agg(kind, coalesce(token::text, '')), '{}')
-               FROM removals FULL JOIN (SELECT kind FROM adopted WHERE enforced) kinds USING (kind));
+    tokens := (SELECT coalesce(jsonb_object_agg(kind, coalesce(token, '')), '{}')
+               FROM (SELECT kind, string_agg(token::text, '+' ORDER BY token) AS token FROM removals GROUP BY kind) removed
+               FULL JOIN (SELECT kind FROM adopted WHERE enforced) kinds USING (kind));
     unfinished := ARRAY(SELECT kind FROM adopted WHERE (enforced OR relation IS NULL) AND NOT whole ORDER BY kind);
     problem := (SELECT format('row %s of %s does not fit: %s', name, substr(kind, 7), u.problem)
                 FROM unplaced u ORDER BY state, tried LIMIT 1);

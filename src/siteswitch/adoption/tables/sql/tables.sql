@@ -34,7 +34,8 @@ CREATE TABLE released (kind text PRIMARY KEY);
 
 -- The token changes whenever a key of the kind is deleted or taken back, or a change to one comes from the other site. So a
 -- cache can tell what it may still serve.
-CREATE TABLE removals (kind text PRIMARY KEY, token uuid NOT NULL DEFAULT gen_random_uuid());
+-- All of a kind's rows make up its token, since a REPEATABLE READ transaction cannot replace a row that it does not see.
+CREATE TABLE removals (kind text, token uuid DEFAULT gen_random_uuid(), PRIMARY KEY (kind, token));
 
 -- What the transaction that had this version said about a key, and whether it committed elsewhere: at the other
 -- site, or in this database before a restore. See carrying.sql.

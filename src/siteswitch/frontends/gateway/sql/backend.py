@@ -10,7 +10,6 @@ from collections.abc import Callable
 from enum import Enum, auto
 
 from siteswitch.adoption.connections.statements import Dialect
-from siteswitch.adoption.connections.transactions import RAISED
 from siteswitch.frontends.gateway.sql import wire
 from siteswitch.frontends.gateway.sql.inbox import PIECE_BYTES
 
@@ -36,13 +35,8 @@ _LAST_REPLIES = {
     wire.CALL: b"Z",
 }
 _FLUSH = wire.message(wire.FLUSH)
-_BLIND_ERRORS = (b"25", b"40", b"55", b"57")
-"""The server's own errors of these classes tell nothing of rows: a transaction's state, locks, cancels."""
-_TELLS_OF_ROWS = re.compile(rb"SELECT|FETCH|MOVE|CALL|DO|.* 0$")
-"""Such tags. The count of a statement that has changed rows holds only if they commit, which waits for all before."""
 _STEERS = re.compile(rb"BEGIN|START|SAVEPOINT|RELEASE|ROLLBACK|COMMIT|SET|RESET|SHOW|LOCK|DISCARD|DEALLOCATE")
 """A statement with such a tag has run no query. Nor may the gateway run one after it, since that takes the snapshot."""
-_UNCONFIRMED_BYTES = 1 << 20
 _SUCCESSES = b"Cs"
 """CommandComplete and PortalSuspended."""
 _CUT_SHORT = wire.Fatal("08007", "The session ended after a commit, and before its answer was complete.").reply
@@ -65,10 +59,6 @@ class Backend:
         """The client has run a query since its locks were last looked at."""
         self.failed = False
         """There has been an error since the client was last told that the session is ready."""
-        self.shows_rows = False
-        """A reply since the last release may tell of another transaction's commit."""
-        self.unconfirmed: list[bytes] = []
-        """What has been released, and waits until those commits are safe."""
         self.farewell = b""
         """The error with which the server has ended the connection."""
         self.completion = b""
@@ -82,10 +72,6 @@ class Backend:
         self._held_bytes = 0
         self._partial = bytearray()
         self._wanted = self._streaming = 0
-
-    @property
-    def is_full(self) -> bool:
-        return sum(map(len, self.unconfirmed)) > _UNCONFIRMED_BYTES
 
     def send(self, sink: Sink, *requests: bytes, undo: Callable[[], None] | None = None) -> None:
         self.to_server += requests
@@ -107,7 +93,6 @@ class Backend:
         """
         if reply[0] in _SUCCESSES and self._held_bytes > PIECE_BYTES // 2:
             self.release()
-        self.shows_rows |= reply[0] in b"ADdV"  # A notification, a row, COPY's data or a function's result.
         self._held.append(reply)
         self._held_bytes += len(reply)
         if self._held_bytes > PIECE_BYTES and reply[0] != wire.NOTICE:
@@ -129,8 +114,8 @@ class Backend:
                 return
 
     def release(self) -> None:
-        (self.unconfirmed if self.shows_rows or self.unconfirmed else self.to_client).append(b"".join(self._held))
-        self._held, self._held_bytes, self.shows_rows = [], 0, False
+        self.to_client.append(b"".join(self._held))
+        self._held, self._held_bytes = [], 0
 
     def complete(self) -> None:
         if self.completion:
@@ -147,16 +132,13 @@ class Backend:
 
         Drivers raise any error that precedes ReadyForQuery, so after a commit none may read as a rollback.
         """
-        if reply and (self.unconfirmed or not self._streaming):
+        if reply and not self._streaming:
             self.to_client.append(_CUT_SHORT if self.committed else reply)
 
     def receive(self, data: bytes) -> None:
         if self._streaming:
             piece = data[: self._streaming]
-            if self.unconfirmed:  # The rest of a row shares the fate of its beginning.
-                self.unconfirmed[-1] += piece
-            else:
-                self.to_client.append(piece)
+            self.to_client.append(piece)
             data, self._streaming = data[len(piece) :], self._streaming - len(piece)
         elif self._partial:
             self._partial += data
@@ -194,7 +176,6 @@ class Backend:
             return None
         if kind == wire.COMPLETE:
             self.tag, self.aborted = reply[5:-1], False
-            self.shows_rows |= isinstance(sink, Client) and bool(_TELLS_OF_ROWS.match(self.tag))
             self.in_block |= self.tag in (b"BEGIN", b"START TRANSACTION")
         elif kind in _SUCCESSES:
             self.tag = b"FETCH"
@@ -235,7 +216,6 @@ class Backend:
         else:
             if kind == wire.NOTICE:
                 self.complete()
-                self.shows_rows = True
             self.tell(reply)
             if kind == wire.NOTICE or not (self.due or self._held[:-1]):
                 self.release()
@@ -243,7 +223,6 @@ class Backend:
     def _fail(self, reply: bytes, sink: Sink) -> None:
         self.failed, self.aborted, self.copying = True, True, False
         parts = wire.fields(reply)
-        self.shows_rows |= not parts[b"C"].startswith(_BLIND_ERRORS) or parts.get(b"R") == RAISED.encode()
         if isinstance(sink, list):
             sink.append(reply)
         else:

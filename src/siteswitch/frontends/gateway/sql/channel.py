@@ -12,7 +12,6 @@ from siteswitch.frontends.gateway.sql import wire
 from siteswitch.frontends.gateway.sql.backend import Backend
 from siteswitch.frontends.gateway.sql.inbox import LOGGED_IN, Inbox
 from siteswitch.frontends.gateway.sql.wire import Fatal
-from siteswitch.guard.errors import Unavailable
 
 T = TypeVar("T")
 Errand = Callable[[], Awaitable[Any]]
@@ -29,8 +28,7 @@ async def outside(errand: Callable[[], Awaitable[T]]) -> T:
 
 
 class Channel:
-    def __init__(self, await_seen: Errand) -> None:
-        self._await_seen = await_seen
+    def __init__(self) -> None:
         self.inbox, self.backend = Inbox(), Backend()
         self.client_gone = self.server_gone = self.stopping = False
         self.committing = False
@@ -39,18 +37,7 @@ class Channel:
     def more(self) -> Awaitable[None]:
         if self.server_gone or (self.client_gone and not self.committing):
             raise ConnectionError
-        return self.confirm() if self.backend.unconfirmed and not self.committing else _suspend(None)
-
-    async def confirm(self) -> None:
-        """Send what has been released, once no failover can undo the commits that it tells of."""
-        backend = self.backend
-        while count := len(backend.unconfirmed):
-            try:
-                await outside(self._await_seen)
-            except Unavailable as error:
-                raise Fatal("57P03", str(error)) from error
-            backend.to_client += backend.unconfirmed[:count]
-            del backend.unconfirmed[:count]
+        return _suspend(None)
 
     async def request(self, limits: Mapping[int, int] = LOGGED_IN) -> bytes:
         """It first drops whatever is left of the last one."""
@@ -80,8 +67,6 @@ class Channel:
                 await self._copy(request)
             else:
                 await self.more()
-        if backend.unconfirmed and not self.committing:
-            await self.confirm()
 
     async def _copy(self, request: bytes) -> None:
         """libpq sends a Sync before it knows of the COPY. The server ignores that, so it must not pass for a commit."""

@@ -33,9 +33,6 @@ class Host(Protocol):
     def is_deposed(self) -> bool:
         """Whether another server is known to have taken over from this session's."""
 
-    async def await_seen(self) -> None:
-        """Wait until no failover can undo a commit that the session has seen. Raises `Unavailable`."""
-
     def writable(self) -> bool: ...
 
     async def await_opening(self) -> None:

@@ -157,7 +157,6 @@ class Requests:
     async def _ready(self) -> None:
         self._backend.complete()
         self._backend.release()
-        await self._channel.confirm()  # While the session still knows whether it has committed.
         self._begun = self._executed = self._unreported = self._backend.has_queried = False
         self._may_have_committed &= self._backend.in_block
         if not self._backend.in_block:
@@ -325,7 +324,7 @@ class Requests:
             return False
         finally:
             self._channel.committing = False
-        backend.committed, backend.shows_rows = True, False
+        backend.committed = True
         return True
 
     def _refuse(self, reply: bytes) -> None:

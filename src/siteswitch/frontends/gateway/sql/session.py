@@ -16,7 +16,7 @@ log = logging.getLogger(__name__)
 
 class Session:
     def __init__(self, host: Host) -> None:
-        self.channel = Channel(host.await_seen)
+        self.channel = Channel()
         self.to_client, self.to_server = self.channel.backend.to_client, self.channel.backend.to_server
         """The owner sends these, and empties them."""
         self.errand: Errand | None = None

@@ -13,10 +13,7 @@ DO $$
 BEGIN
     CREATE EVENT TRIGGER siteswitch_defining ON ddl_command_start
     WHEN TAG IN ('CREATE FUNCTION') EXECUTE FUNCTION watch_defining();
-    CREATE EVENT TRIGGER siteswitch_defined ON ddl_command_end WHEN TAG IN (
-        'ALTER TABLE', 'CREATE INDEX', 'ALTER INDEX', 'CREATE TRIGGER', 'ALTER TRIGGER', 'CREATE POLICY', 'ALTER POLICY',
-        'CREATE RULE', 'ALTER RULE', 'CREATE FUNCTION', 'CREATE STATISTICS', 'CREATE CAST', 'ALTER DOMAIN', 'ALTER TYPE',
-        'CREATE FOREIGN TABLE', 'ALTER FOREIGN TABLE') EXECUTE FUNCTION watch_defining();
+    CREATE EVENT TRIGGER siteswitch_defined ON ddl_command_end EXECUTE FUNCTION watch_defining();
     CREATE EVENT TRIGGER siteswitch_dropped ON sql_drop EXECUTE FUNCTION watch_defining();
     ALTER EVENT TRIGGER siteswitch_defined ENABLE ALWAYS;
     ALTER EVENT TRIGGER siteswitch_dropped ENABLE ALWAYS;

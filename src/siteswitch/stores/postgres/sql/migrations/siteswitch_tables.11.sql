@@ -1,0 +1,1 @@
+ALTER TABLE removals DROP CONSTRAINT removals_pkey, ADD PRIMARY KEY (kind, token);
