@@ -37,11 +37,10 @@ In the gateway that block was first a hidden `BEGIN`. The random conversations r
 
 ## The standby
 
-After each query at a site that does not write, Django and the gateway ask for the session's locks. A row's lock on an adopted table is refused. So is the lock of an adopted sequence in a transaction that has a number, whatever `currval` says. That also refuses a transaction that both reads `pg_sequences` and writes a table of its own, which 0.6.1 let through at the price of [a hidden setval](bugs/discard-hides-a-setval.md). A program's own connection is refused at its commit.
+After each query at a site that does not write, Django and the gateway ask for the session's locks. A row's lock on an adopted table is refused. So is the lock of an adopted sequence in a transaction that has a number, whatever `currval` says. That also refuses a transaction that both reads `pg_sequences` and writes a table of its own, which 0.6.1 let through at the price of [a hidden setval](bugs/discard-hides-a-setval.md). A program's `guard.transaction` is refused as its block ends. A bare query on its own connection passes nothing of ours.
 
 A session that holds an advisory lock is ended, rather than told to unlock. It may have had the lock from before a move, and an error would leave it believing that it still had. An idle holder sends nothing, so an auditor ends the holders once after each move. A sweep at all times would also end a migration tool that is connected to the standby directly.
 
-## What is left
+## Held cursors
 
-- PostgreSQL runs a `WITH HOLD` cursor's query inside the commit. A `setval` there, as in Django's `iterator()` in autocommit, reaches the standby only by its look every 2 s.
-- So does one in a routine that commits and then fails.
+PostgreSQL runs a `WITH HOLD` cursor's query inside the commit, after every look of ours. Django's `iterator()` makes one in autocommit. We thought of telling the journal of all sequences after each, but a form's every list of choices would then have cost a round trip between the sites. Instead such a transaction is made READ ONLY just before its commit, so the query can write nothing.

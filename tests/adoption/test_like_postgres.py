@@ -242,6 +242,14 @@ def test_the_standby_grants_no_advisory_lock_that_the_writer_s_client_holds(app,
         assert value(holder, "SELECT pg_advisory_unlock(7)")
 
 
+async def test_the_standby_grants_no_advisory_lock_to_a_program_s_block(app, connect):
+    async with app.guard(app.standby) as opened, app.connect(app.standby) as connection:
+        with pytest.raises(WrongSite):
+            async with opened.transaction(connection):
+                await connection.execute("SELECT pg_advisory_lock(7)")
+        assert connection.is_closed()
+
+
 def test_the_standby_s_look_at_locks_takes_no_snapshot_too_early(app, connect):
     with connect(app.standby) as client:
         for sql in ("BEGIN", "SET lock_timeout = 0", "LOCK own_sales", "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE"):
@@ -344,6 +352,16 @@ def test_a_cursor_is_not_filled_inside_a_commit_that_others_wait_for(connect):
             client.execute(f"BEGIN; {declare}; {insert}; COMMIT")
         client.execute(declare)
         client.execute(insert)
+        assert value(client, "FETCH due") == 7
+
+
+@pytest.mark.parametrize("before", ["", "INSERT INTO own_notes VALUES (NULL);"])
+def test_a_cursor_that_is_filled_inside_its_commit_sets_no_sequence(connect, before):
+    with connect() as client:
+        with pytest.raises(psycopg.errors.ReadOnlySqlTransaction, match="setval"):
+            client.execute(f"{before} DECLARE due CURSOR WITH HOLD FOR SELECT setval('lines_id_seq', 5000)")
+        client.execute(f"BEGIN; {before} DECLARE due CURSOR WITH HOLD FOR SELECT 7; COMMIT AND CHAIN")
+        client.execute("INSERT INTO orders DEFAULT VALUES; COMMIT")
         assert value(client, "FETCH due") == 7
 
 

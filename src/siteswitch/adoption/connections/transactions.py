@@ -130,7 +130,7 @@ async def server_of(connection: Any) -> str:
 async def expect_server(connection: Any, checked: str) -> None:
     """A deposed primary still answers. Its connection is closed, so that no pool keeps it."""
     if await server_of(connection) != checked:
-        _break_off(connection)
+        break_off(connection)
         raise Unavailable(_DEPOSED)
 
 
@@ -155,7 +155,7 @@ def _in_transaction(connection: Any) -> bool:
     return bool(connection.info.transaction_status.name != "IDLE")
 
 
-def _break_off(connection: Any) -> None:
+def break_off(connection: Any) -> None:
     """For a transaction that could not be ended. The next block would take it for a caller's, and never commit.
 
     It awaits nothing, since anyio cancels every `await` in a scope that has been cancelled.
@@ -171,7 +171,7 @@ async def roll_back(connection: Any, savepoint: str = "") -> bool:
         if savepoint:
             await query(connection, f"RELEASE {savepoint}")
     except BaseException as error:
-        _break_off(connection)
+        break_off(connection)
         if not isinstance(error, Exception):
             raise
         return False
@@ -227,7 +227,7 @@ class Block:
             if await self._begin(checked):
                 self._open.setdefault(id(self._connection), self)
                 return
-        _break_off(self._connection)
+        break_off(self._connection)
         raise Unavailable(_DEPOSED)
 
     async def _begin(self, checked: str) -> bool:
@@ -263,7 +263,8 @@ class Block:
 async def commit(connection: Any, on_loop: OnLoop, *, migration: bool = False, sequel: str = "") -> Version:
     """Once it returns, no failover can undo what the transaction has changed."""
     try:
-        rows, wrote, tried, unverified, actor, deletes, proofs, numbers = await _changes(connection, on_loop, migration)
+        changes = await _changes(connection, on_loop, migration)
+        rows, wrote, tried, unverified, actor, deletes, proofs, numbers, holds_cursor = changes
         if deletes := deletes and not migration:
             await on_loop(Transactions.expect_delete)
         if numbers and not migration:
@@ -276,6 +277,9 @@ async def commit(connection: Any, on_loop: OnLoop, *, migration: bool = False, s
             await on_loop(Transactions.expect_whole)
         if unverified:
             await on_loop(lambda journal: journal.announce(unverified))
+        if holds_cursor and not migration:  # Its query runs inside the COMMIT, where nobody would see a `setval`.
+            await query(connection, "SET CONSTRAINTS ALL IMMEDIATE")
+            await query(connection, "SET TRANSACTION READ ONLY")
         if rows and sequel:
             await on_loop(lambda journal: journal.begin_sequel(sequel))
     except BaseException:
@@ -307,7 +311,7 @@ def _ending(connection: Any) -> Iterator[None]:
     except BaseException:
         with suppress(Exception):  # A pool has taken back a connection that failed.
             if _in_transaction(connection):
-                _break_off(connection)
+                break_off(connection)
         raise
 
 
@@ -368,6 +372,8 @@ class _Changes(NamedTuple):
     proofs: Proofs | None
     numbers: Numbers
     """Of the sequences that it has moved, unless its rows carry them."""
+    holds_cursor: bool
+    """It leaves a new WITH HOLD cursor open, and so has no rows."""
 
 
 async def _rows(connection: Any, proofs: Proofs | None) -> Sequence[Row]:
@@ -428,7 +434,7 @@ async def _changes(connection: Any, on_loop: OnLoop, migration: bool) -> _Change
     actor = arguments.actor(actor.decode()) if rows else ""
     carried = {kind for kind, _, data in rows if data}
     numbers = {kind: own for kind, own in json.loads(moved).items() if kind not in carried}
-    return _Changes(rows, wrote, bool(tried), json.loads(unverified), actor, deletes, proofs, numbers)
+    return _Changes(rows, wrote, bool(tried), json.loads(unverified), actor, deletes, proofs, numbers, holds_cursor)
 
 
 def check_name(kind: str, name: str) -> None:

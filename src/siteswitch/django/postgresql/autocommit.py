@@ -10,11 +10,10 @@ import psycopg
 from django.db import Error
 from psycopg.pq import TransactionStatus
 
-from siteswitch.adoption.connections.locks import NO_ADVISORY_LOCKS, must_end
+from siteswitch.adoption.connections import locks
 from siteswitch.adoption.connections.transactions import blocking
 from siteswitch.django.postgresql.holding import HAS_WRITTEN, HoldingWrapper
 from siteswitch.django.scope import current, guard
-from siteswitch.guard import Unavailable
 from siteswitch.protocol.journal import Fate
 
 
@@ -40,8 +39,10 @@ class AutocommitWrapper(HoldingWrapper):
             yield
             if self.wrote or is_step:
                 self.commit()
-            elif self._status() != TransactionStatus.IDLE:
-                self._send("COMMIT")
+            elif self._status() == TransactionStatus.INTRANS:  # A held cursor's query runs inside the commit, unseen.
+                self._send("SET TRANSACTION READ ONLY; COMMIT")
+            elif self._status() == TransactionStatus.INERROR:  # A stream was given up.
+                self._send("ROLLBACK")
         except BaseException:
             try:
                 self.rollback()
@@ -99,21 +100,12 @@ class AutocommitWrapper(HoldingWrapper):
         """After a query at a site that does not write. The error is a write's, so a request is sent to the writer."""
         if self._status() not in (TransactionStatus.IDLE, TransactionStatus.INTRANS):
             return
+
+        async def expect_write() -> None:
+            guard().expect_write()
+
         with self.wrap_database_errors:
             try:
-                if not blocking(must_end(self.connection)):
-                    return
-                self.connection.close()  # So that no pool keeps it either.
-                self.errors_occurred, reason = True, NO_ADVISORY_LOCKS
-            except psycopg.errors.ReadOnlySqlTransaction as refusal:
-                reason = str(refusal.diag.message_primary)
-
-        def refuse() -> None:
-            try:
-                guard().expect_write()
-            except Exception as error:
-                error.add_note(reason)
-                raise
-            raise Unavailable(reason)
-
-        current().writing(refuse)
+                current().writing(lambda: blocking(locks.expect_none(self.connection, expect_write)))
+            finally:
+                self.errors_occurred |= self.connection.closed

@@ -57,6 +57,8 @@ class Backend:
         """Of the last CommandComplete. A portal that is suspended counts as a FETCH."""
         self.has_queried = False
         """The client has run a query since its locks were last looked at."""
+        self.has_declared = False
+        """The open transaction may have declared a cursor."""
         self.failed = False
         """There has been an error since the client was last told that the session is ready."""
         self.farewell = b""
@@ -176,6 +178,7 @@ class Backend:
             return None
         if kind == wire.COMPLETE:
             self.tag, self.aborted = reply[5:-1], False
+            self.has_declared |= self.tag == b"DECLARE CURSOR"
             self.in_block |= self.tag in (b"BEGIN", b"START TRANSACTION")
         elif kind in _SUCCESSES:
             self.tag = b"FETCH"

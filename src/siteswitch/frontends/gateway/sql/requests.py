@@ -5,6 +5,7 @@ of the commit until the guard has returned. At a site that does not write, it al
 """
 
 from collections.abc import Callable, Sequence
+from contextlib import nullcontext, suppress
 from functools import partial
 
 from siteswitch.adoption.connections.statements import (
@@ -31,6 +32,7 @@ _RUN_SIMPLE = (wire.bind(b"", _SIMPLE), wire.describe(b""), wire.execute(b""))
 _OWN_COMMIT = own(b"COMMIT")
 _COMMITTED = wire.message(wire.COMPLETE, b"COMMIT\0")
 _ALREADY_IN_A_BLOCK = b"25001"
+_IS_WRITABLE = "SELECT WHERE NOT pg_catalog.current_setting('transaction_read_only')::boolean"
 _MAX_NAMES = 4096
 _MAX_STATEMENTS = 50_000
 """In one query. Every other session waits while they are scanned, and so does the renewal of the lease."""
@@ -159,6 +161,7 @@ class Requests:
         self._backend.release()
         self._begun = self._executed = self._unreported = self._backend.has_queried = False
         self._may_have_committed &= self._backend.in_block
+        self._backend.has_declared &= self._backend.in_block
         if not self._backend.in_block:
             self._portals.clear()
         self._backend.tell_ready()
@@ -306,16 +309,22 @@ class Requests:
             await self._channel.replies()  # A ROLLBACK TO may be on its way.
         try:
             has_written = not backend.aborted and await transaction.has_written()
-            if self._may_have_committed and not backend.aborted:
+            if self._may_have_committed:
                 self._may_have_committed = False
-                await outside(self._host.announce_sequences)
-            if not has_written or (implicit and backend.in_block):
+                with suppress(Refused) if backend.aborted else nullcontext():  # It may have failed after its commit.
+                    await outside(self._host.announce_sequences)
+            has_cursor = backend.has_declared and not backend.aborted  # Its query may run inside the commit.
+            if not (has_written or has_cursor) or (implicit and backend.in_block):
                 return None
             if portal is not None and await transaction.verb_in(portal) not in COMMITS:
                 return None
             self._channel.committing, transaction.commit_with = True, commit
             await transaction.hand_over()
+            was_writable = has_cursor and await transaction.fetch(_IS_WRITABLE)
             await self._host.commit(transaction)
+            backend.has_declared = False
+            if was_writable and backend.in_block:  # AND CHAIN would keep the READ ONLY that the guard may have set.
+                await transaction.fetch("SET TRANSACTION READ WRITE")
         except (Refused, ServerError) as error:
             await transaction.roll_back()
             if implicit:
