@@ -37,7 +37,7 @@ In the gateway that block was first a hidden `BEGIN`. The random conversations r
 
 ## The standby
 
-After each query at a site that does not write, Django and the gateway ask for the session's locks. A row's lock on an adopted table is refused. So is the lock of an adopted sequence in a transaction that has a number, whatever `currval` says. That also refuses a transaction that both reads `pg_sequences` and writes a table of its own, which 0.6.1 let through at the price of [a hidden setval](bugs/discard-hides-a-setval.md). A program's `guard.transaction` is refused as its block ends. A bare query on its own connection passes nothing of ours.
+After each query at a site that does not write, Django and the gateway ask for the session's locks. A row's lock on an adopted table is refused, and so is an exclusive lock on the table, unless the transaction alters it. We first took any such lock for altering, and an independent check got `LOCK TABLE` and then `setval` past that, which is the usual way to reserve ids. So is the lock of an adopted sequence in a transaction that has a number, whatever `currval` says. That also refuses a transaction that both reads `pg_sequences` and writes a table of its own, which 0.6.1 let through at the price of [a hidden setval](bugs/discard-hides-a-setval.md). A program's `guard.transaction` is refused as its block ends. A bare query on its own connection passes nothing of ours.
 
 A session that holds an advisory lock is ended, rather than told to unlock. It may have had the lock from before a move, and an error would leave it believing that it still had. An idle holder sends nothing, so an auditor ends the holders once after each move. A sweep at all times would also end a migration tool that is connected to the standby directly.
 

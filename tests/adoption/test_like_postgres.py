@@ -250,9 +250,27 @@ async def test_the_standby_grants_no_advisory_lock_to_a_program_s_block(app, con
         assert connection.is_closed()
 
 
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "LOCK jobs IN EXCLUSIVE MODE",
+        "LOCK jobs IN SHARE ROW EXCLUSIVE MODE",
+        "LOCK tickets; SELECT setval('tickets_id_seq', 6000)",
+    ],
+)
+def test_the_standby_grants_no_exclusive_lock_on_a_table_but_to_alter_it(app, connect, sql):
+    with connect(app.standby) as client:
+        with pytest.raises(psycopg.errors.ReadOnlySqlTransaction), client.transaction(force_rollback=True):
+            client.execute(sql)
+        with client.transaction(force_rollback=True):
+            client.execute("LOCK jobs IN SHARE MODE; LOCK own_sales; CLUSTER tickets USING tickets_pkey")
+        with client.transaction(force_rollback=True):
+            client.execute("ALTER TABLE own_sales ADD FOREIGN KEY (id) REFERENCES sales NOT VALID")
+
+
 def test_the_standby_s_look_at_locks_takes_no_snapshot_too_early(app, connect):
     with connect(app.standby) as client:
-        for sql in ("BEGIN", "SET lock_timeout = 0", "LOCK own_sales", "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE"):
+        for sql in ("BEGIN", "SET lock_timeout = 0", "SHOW ALL", "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE"):
             client.execute(sql)
         assert value(client, "SHOW transaction_isolation") == "serializable"
 

@@ -14,7 +14,9 @@ _READ_ONLY = "25006"
 _MAY_HOLD_LOCKS = """SELECT true WHERE pg_catalog.to_regproc('siteswitch_tables.vet_locks') IS NOT NULL AND (
     pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL OR EXISTS (
         SELECT FROM pg_catalog.pg_lock_status()
-        WHERE pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid() AND locktype OPERATOR(pg_catalog.=) 'advisory'))"""
+        WHERE pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid() AND (locktype OPERATOR(pg_catalog.=) 'advisory'
+            OR relation IS NOT NULL
+                AND mode OPERATOR(pg_catalog.=) ANY ('{{ShareRowExclusiveLock, ExclusiveLock}}'))))"""
 
 
 async def expect_none(connection: Any, expect_write: Callable[[], Awaitable[None]]) -> None:

@@ -7,18 +7,27 @@ SELECT pid FROM pg_locks
 WHERE locktype = 'advisory' AND granted AND NOT (objsubid = 2 AND classid IN (21335, 21336, 21337))
   AND database = (SELECT oid FROM pg_database WHERE datname = current_database());
 
--- Names an adopted table whose rows the transaction has locked, or whose sequence it has used, and that it has not altered.
+-- Names an adopted table whose sequence the transaction has used, or which it has locked, whole or by rows, at a site that
+-- does not write. Both sites alter their tables, so that is no claim. A LOCK TABLE alone is no altering.
 -- A foreign key of a table that is left out locks rows too, and means only this site's.
 CREATE FUNCTION claimed_table() RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
     RETURN (
         WITH held AS MATERIALIZED (SELECT relation, mode FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation'),
-             altered AS (SELECT relation FROM held WHERE mode IN ('ShareRowExclusiveLock', 'AccessExclusiveLock'))
+             exclusive AS (SELECT relation FROM held WHERE mode IN ('ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock')),
+             altered AS (
+                 SELECT relation FROM exclusive JOIN pg_class c ON c.oid = relation
+                 WHERE age(c.xmin) <= 0  -- As by CLUSTER, which fires no event trigger.
+                    OR EXISTS (SELECT FROM pg_locks  -- See `watch_defining`.
+                               WHERE pid = pg_backend_pid() AND (locktype, classid, objid) = ('advisory', 21335, (-31)::oid)))
         SELECT min(substr(kind, 7)) FROM adopted a
         WHERE enforced AND a.relation NOT IN (TABLE altered) AND a.relation IN (
             SELECT refobjid FROM held JOIN pg_sequence ON seqrelid = relation
             JOIN pg_depend ON (classid, objid) = ('pg_class'::regclass, seqrelid)
             WHERE mode = 'RowExclusiveLock' AND deptype IN ('a', 'i') AND seqrelid NOT IN (TABLE altered)
+              AND pg_current_xact_id_if_assigned() IS NOT NULL  -- Without one, it has at most read it or drawn from it.
+            UNION ALL
+            SELECT relation FROM exclusive WHERE NOT (SELECT writable FROM fence)
             UNION ALL
             SELECT relation FROM held parent WHERE mode = 'RowShareLock' AND NOT (SELECT writable FROM fence) AND NOT EXISTS (
                 SELECT FROM held child JOIN pg_constraint ON conrelid = child.relation
@@ -43,12 +52,11 @@ BEGIN
         RETURN false;
     ELSIF pg_backend_pid() IN (TABLE application_locks) THEN
         RETURN true;
-    ELSIF pg_current_xact_id_if_assigned() IS NOT NULL THEN  -- Without one, it has at most read a sequence or drawn from it.
-        claimed := claimed_table();
     END IF;
+    claimed := claimed_table();
     IF claimed IS NOT NULL THEN
         RAISE read_only_sql_transaction USING MESSAGE = format(
-            'siteswitch refuses to lock rows of %s, or to use its sequences: this site takes no writes now', claimed);
+            'siteswitch refuses to lock %s or its rows, or to use its sequences: this site takes no writes now', claimed);
     END IF;
     RETURN false;
 END $$;

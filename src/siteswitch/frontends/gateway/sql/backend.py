@@ -35,8 +35,8 @@ _LAST_REPLIES = {
     wire.CALL: b"Z",
 }
 _FLUSH = wire.message(wire.FLUSH)
-_STEERS = re.compile(rb"BEGIN|START|SAVEPOINT|RELEASE|ROLLBACK|COMMIT|SET|RESET|SHOW|LOCK|DISCARD|DEALLOCATE")
-"""A statement with such a tag has run no query. Nor may the gateway run one after it, since that takes the snapshot."""
+_STEERS = re.compile(rb"BEGIN|START|SAVEPOINT|RELEASE|ROLLBACK|COMMIT|SET|RESET|SHOW|DISCARD|DEALLOCATE")
+"""Such a statement has locked nothing. A query of the gateway's after it would take the snapshot too early."""
 _SUCCESSES = b"Cs"
 """CommandComplete and PortalSuspended."""
 _CUT_SHORT = wire.Fatal("08007", "The session ended after a commit, and before its answer was complete.").reply
