@@ -62,6 +62,7 @@ DRILLS = (
     large_writes.LARGE_PAGES,
     large_writes.LARGE_FILES,
     large_writes.LAGGING_REJOIN,
+    large_writes.OVERFILLED_SWITCH,
     Drill("saturated-link", pressure.saturated_link, NO_FAILOVER),
     Drill("overload", pressure.overload, NO_FAILOVER, {"web": 1}),
     Drill("swamped-stores", pressure.swamped_stores, NO_FAILOVER, HA),

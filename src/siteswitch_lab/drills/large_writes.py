@@ -1,11 +1,15 @@
-"""Writes of tens of KB on a link with room to spare, where copying must be bound by neither latency nor itself.
+"""Large writes. On a link with room to spare, copying must be bound by neither latency nor itself. On one without,
+a switch must stop no kind of write for longer than it may.
 
-Each has a load of its own. The benchmarks of the same names time them.
+Each has a load of its own. The benchmarks of the same names time the first three.
 """
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from siteswitch_lab.drills.base import NO_FAILOVER, NO_MOVE, Drill, stall, unstall
+from siteswitch_lab.judge.pauses import gaps, kind_of
+from siteswitch_lab.judge.record import Call
 from siteswitch_lab.judge.trial import Trial
 from siteswitch_lab.judge.verdicts import PLANNED
 from siteswitch_lab.judge.workload import Sizes, Workload
@@ -13,6 +17,8 @@ from siteswitch_lab.judge.workload import Sizes, Workload
 PUT_SHARE = 0.95  # The rest are deletes.
 WARM_UP_SECONDS = 5
 UPLOAD_SECONDS = 21
+NARROW_MBIT, MAX_PAUSE_SECONDS = 16, 30
+LARGE_BYTES = 1 << 20
 
 
 def large_pages(trial: Trial) -> None:
@@ -50,6 +56,32 @@ def lagging_rejoin(trial: Trial) -> None:
     trial.fault("lag", "blobs", 0)
 
 
+def overfilled_switch(trial: Trial) -> dict[str, float]:
+    """Upload 1.5 times what 16 Mbit/s carry, and switch. The link narrows during the hold, so the switch aborts."""
+    words = "switch", "--to", trial.standby, "--drain-timeout-s", "50", "--max-pause-s", str(MAX_PAUSE_SECONDS)
+    with trial.load(), ThreadPoolExecutor(1) as background:
+        time.sleep(16)
+        switch = background.submit(trial.command, *words)
+        trial.wait_until(switch.done, 11)
+        trial.fault("link", mbit=NARROW_MBIT / 8)
+        ended = trial.require(switch.result(), "done", "aborted")
+        time.sleep(10)
+    trial.fault("link", mbit=1000)
+    trial.premise(ended.result["outcome"] == "aborted", "a switch that aborts")
+    writes, longest = [call for call in trial.calls() if call.method != "GET" and call.acknowledged], {}
+    for kind in ("page", "delete", "small upload", "upload", "large upload"):
+        moments = sorted(call.end for call in writes if _kind_by_size(call) == kind)
+        longest[kind] = round(max(end - start for start, end in gaps(moments, (ended.start, ended.end + 5))), 1)
+        trial.expect(longest[kind] <= MAX_PAUSE_SECONDS, f"no {kind} waits beyond the allowed pause", longest[kind])
+    return longest
+
+
+def _kind_by_size(write: Call) -> str:
+    if (kind := kind_of(write)) != "media":
+        return kind
+    return "small upload" if write.size < 32 << 10 else "upload" if write.size <= LARGE_BYTES else "large upload"
+
+
 def _uploads(per_second: float, size: int, rtt_ms: float | None = None, mbit: float | None = None) -> Workload:
     rate, sizes = per_second / PUT_SHARE, Sizes(size)
     return Workload(range(100), range(2000), rate, file_share=PUT_SHARE, file_sizes=sizes, rtt_ms=rtt_ms, mbit=mbit)
@@ -59,3 +91,7 @@ _PAGES = Workload(range(5000), range(100), 150 / PUT_SHARE, file_share=0, page_s
 LARGE_PAGES = Drill("large-pages", large_pages, NO_FAILOVER, workload=_PAGES)
 LARGE_FILES = Drill("large-files", large_files, NO_MOVE, workload=_uploads(80, 70_000, rtt_ms=160, mbit=600))
 LAGGING_REJOIN = Drill("lagging-rejoin", lagging_rejoin, (PLANNED,), workload=_uploads(27, 90_000))
+_MIXED = Sizes(100_000, 1.6, 1_500_000)
+_FILES_PER_SECOND = 1.5 * NARROW_MBIT * 125_000 / _MIXED.mean
+_BULK = Workload(range(500), range(1000), 3 * _FILES_PER_SECOND, file_share=1 / 3, file_sizes=_MIXED, mbit=NARROW_MBIT)
+OVERFILLED_SWITCH = Drill("overfilled-switch", overfilled_switch, NO_FAILOVER, {"carry_bytes": None}, _BULK)
