@@ -33,7 +33,7 @@ Only a resend that gets 404 or 412 pays, with two calls to the database and one 
 
 The look at the key is the one that the old way made too. It now comes before the body is stored, so no put is ever tried again for its date.
 
-A repair that puts older bytes back still dates them by its own clock, and at least a second after those that it replaces. A client's put that is under way just then can get an earlier date.
+A repair that puts older bytes back is dated in the same way, where it used its own clock. It must be later than what it replaces, so it waits for the next second if need be. One case is left: if the file's date lies ahead of the scribe's clock, a client's put that races the repair can get a date that is one second earlier than the repair's.
 
 ## No condition, no 412
 

@@ -20,7 +20,6 @@ from siteswitch.protocol.requests import choosing
 from siteswitch.protocol.transactions import is_row, plain_data
 from siteswitch.protocol.versions import Version, show
 from siteswitch.recovery.losses.accounts import expect_whole
-from siteswitch.recovery.repair.dates import dated_anew
 from siteswitch.recovery.repair.means import Means, over, repair_writer
 from siteswitch.recovery.repair.missed_rows import is_withheld, release_references
 from siteswitch.recovery.repair.rows import keep_rows
@@ -230,7 +229,7 @@ async def _keep_stranded(site: Site, order: operations.Resolve) -> Version:
                 await keep_rows(site, writer, {revision: head.version if head else 0})
             elif not order.dry_run:
                 # It is a new write, so it lists keys as they are now. The versions that it saw may be given up.
-                write = await over(site.stores, head, Write(await dated_anew(site.stores, revision), request=request))
+                write = await over(site.stores, head, Write(revision, request=request, dated=True))
                 await writer.write(write, body, [link.key for link in revision.links], carry=True)
     except GuardError as error:
         outcome: operations.Outcome = "unknown" if isinstance(error, OutcomeUnknown) else "refused"

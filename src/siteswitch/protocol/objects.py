@@ -4,7 +4,6 @@ from contextlib import suppress
 
 import msgspec
 from msgspec import Struct
-from msgspec.structs import replace
 
 from siteswitch.protocol.keys import Revision
 from siteswitch.protocol.originals import Original, original_of
@@ -47,10 +46,9 @@ def described(data: bytes | Original, digest: bytes) -> Description:
     return recorded(data, digest) or Description(digest, f'"{digest[:16].hex()}-1"')
 
 
-def dated(revision: Revision, date: int) -> Revision:
-    """Of a file that came through the gateway."""
-    assert revision.body
-    return replace(revision, data=replace(described(revision.data, revision.body.digest), modified=date).data())
+def record_of(revision: Revision) -> Original | Description | None:
+    """The part of its row that has its date. None unless it came through the gateway or from an adopted bucket."""
+    return (original_of(revision.data) or recorded(revision.data, revision.body.digest)) if revision.body else None
 
 
 def date_of(revision: Revision | None) -> int:

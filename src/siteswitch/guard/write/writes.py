@@ -29,7 +29,7 @@ from siteswitch.payload import Payload
 from siteswitch.protocol.early import is_early
 from siteswitch.protocol.journal import STORES, UNCONFIRMED, Carriage, Fate, Intent, State
 from siteswitch.protocol.keys import TRIAL, Condition, Head, Key, Link, Result, Verdict, Write, key_hash, no_head
-from siteswitch.protocol.objects import date_of, dated
+from siteswitch.protocol.objects import date_of, record_of
 from siteswitch.protocol.versions import Version, epoch_of
 from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import Batcher
@@ -194,7 +194,7 @@ class Writer:
             return None
         version = numbered.version
         try:
-            write = await self._dated(write, numbered.at) if write.dated and intent.body else write
+            write = await self._dated(write, numbered.at) if write.dated else write
             pinned, carriage = await self._ship(write, version, body, links) if carriage else (write, carriage)
             began = _time("intent", began)
             state = await self._state_at(version) if write.request or write.condition else None
@@ -250,7 +250,15 @@ class Writer:
         Puts that race are dated by one clock, in the order of their versions. Only what the key had before they were
         admitted can be dated later, by an earlier scribe or an adopted bucket, and each of them sees that.
         """
-        return replace(put, revision=dated(put.revision, max(at, date_of(await self._stores.newest(put.revision.key)))))
+        if not (record := record_of(put.revision)):
+            return put
+        least = date_of(await self._stores.newest(put.revision.key))
+        if put.basis:  # A repair puts older bytes back, so it needs a later date, and not one ahead of the clock.
+            if least == at:
+                await asyncio.sleep(1)
+                raise NodeSilent("the file has been written within this second")
+            least += 1
+        return replace(put, revision=replace(put.revision, data=replace(record, modified=max(at, least)).data()))
 
     async def _ship(
         self, put: Write, version: Version, body: Payload | None, links: Sequence[Key]

@@ -12,7 +12,6 @@ from siteswitch.protocol.findings import OPEN, Ending, by_key, end
 from siteswitch.protocol.keys import Head, Key, Link, Revision, Write
 from siteswitch.protocol.requests import giving_up
 from siteswitch.protocol.versions import Version, show
-from siteswitch.recovery.repair.dates import dated_anew
 from siteswitch.recovery.repair.means import Means, over, runs_of_rows
 from siteswitch.replication.bodies import body_size, intents_of, missing_bodies
 from siteswitch.replication.restore import put_back
@@ -193,6 +192,6 @@ async def _last_resort(means: Means, revision: Revision, head: Head, ours: list[
             break
     # A resend of one of these must not be told that it has been stored. The intent says so if the findings are lost.
     await record_damage(means.site.stores, [end(finding, ending) for finding in passed_over])
-    left = await dated_anew(means.site.stores, left)
-    write = replace(write, revision=left, request=request, passed_over=tuple(one.version for one in passed_over))
+    passed = tuple(one.version for one in passed_over)
+    write = replace(write, revision=left, request=request, passed_over=passed, dated=True)
     return ending if await means.write(write, body) else OPEN
