@@ -7,7 +7,7 @@ Each has a load of its own. The benchmarks of the same names time the first thre
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from siteswitch_lab.drills.base import NO_FAILOVER, NO_MOVE, Drill, stall, unstall
+from siteswitch_lab.drills.base import NO_FAILOVER, NO_MOVE, Drill, stall, switch_under_load, unstall
 from siteswitch_lab.judge.pauses import gaps, kind_of
 from siteswitch_lab.judge.record import Call
 from siteswitch_lab.judge.trial import Trial
@@ -73,6 +73,7 @@ def overfilled_switch(trial: Trial) -> dict[str, float]:
         moments = sorted(call.end for call in writes if _kind_by_size(call) == kind)
         longest[kind] = round(max(end - start for start, end in gaps(moments, (ended.start, ended.end + 5))), 1)
         trial.expect(longest[kind] <= MAX_PAUSE_SECONDS, f"no {kind} waits beyond the allowed pause", longest[kind])
+    switch_under_load(trial)
     return longest
 
 
