@@ -56,7 +56,7 @@ def lagging_rejoin(trial: Trial) -> None:
     trial.fault("lag", "blobs", 0)
 
 
-def overfilled_switch(trial: Trial) -> dict[str, float]:
+def overfilled_switch(trial: Trial) -> None:
     """Upload 1.5 times what 16 Mbit/s carry, and switch. The link narrows during the hold, so the switch aborts."""
     words = "switch", "--to", trial.standby, "--drain-timeout-s", "50", "--max-pause-s", str(MAX_PAUSE_SECONDS)
     with trial.load(), ThreadPoolExecutor(1) as background:
@@ -68,13 +68,12 @@ def overfilled_switch(trial: Trial) -> dict[str, float]:
         time.sleep(10)
     trial.fault("link", mbit=1000)
     trial.premise(ended.result["outcome"] == "aborted", "a switch that aborts")
-    writes, longest = [call for call in trial.calls() if call.method != "GET" and call.acknowledged], {}
+    writes = [call for call in trial.calls() if call.method != "GET" and call.acknowledged]
     for kind in ("page", "delete", "small upload", "upload", "large upload"):
         moments = sorted(call.end for call in writes if _kind_by_size(call) == kind)
-        longest[kind] = round(max(end - start for start, end in gaps(moments, (ended.start, ended.end + 5))), 1)
-        trial.expect(longest[kind] <= MAX_PAUSE_SECONDS, f"no {kind} waits beyond the allowed pause", longest[kind])
+        longest = max(end - start for start, end in gaps(moments, (ended.start, ended.end + 5)))
+        trial.expect(longest <= MAX_PAUSE_SECONDS, f"{kind}s stop within the allowed pause: for {longest:.1f} s")
     switch_under_load(trial)
-    return longest
 
 
 def _kind_by_size(write: Call) -> str:
