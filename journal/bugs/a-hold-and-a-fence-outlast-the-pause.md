@@ -10,6 +10,8 @@
 
 We also weighed one pause for the whole switch, never renewed. A switch that waits minutes for a lag to pass would then be barred from fencing by one early hold.
 
+The new drill `overfilled-switch` looks for other causes on a lab. Its switch aborted at its drain timeout, with 30 s allowed. In one run the longest stops were 0.7 s for pages, 2.0 s for deletes, and 3.6, 8.1 and 11.5 s for small, middling and large uploads. It does not bring about a fence just after a hold, which takes the simulator's timing.
+
 **Cost.** After a hold that nearly succeeded, a switch may now abort where it used to fence.
 
 **Test.** `test_a_hold_and_the_fence_that_follows_it_share_one_allowed_pause` and `test_so_do_a_hold_and_the_way_back`, in tests/simulation/test_fencing_time.py.
