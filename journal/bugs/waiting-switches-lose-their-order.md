@@ -8,6 +8,8 @@
 
 **Fix.** Each switch waits for those to the other site that it finds, and that have yet to move the writes. Ordering them by their start would fail when a clock is behind. So each records whom it waits for, and the clocks decide only between two that wait for each other.
 
+**A mistake in the first fix.** That record shared its name with the one that marks a switch as checked. So a waiting switch whose controller restarted answered `done` and moved nothing. An independent check found that, and a test now keeps the names apart.
+
 **Cost.** One more round trip in a switch's check, before any write is paused.
 
 **Test.** `test_switches_that_wait_keep_their_order` and the test after it, in tests/simulation/test_rival_orders.py.

@@ -12,7 +12,7 @@ from test_first_writes import once_open
 from siteswitch.config import Hook
 from siteswitch.controller import hooks
 from siteswitch.protocol.messages.moves import Inquire, Prepare, Seize
-from siteswitch.protocol.operations import Abort, Audit, Failover, Switch
+from siteswitch.protocol.operations import Abort, Audit, Failover, Operation, Switch, _Note
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
 
@@ -307,3 +307,27 @@ async def switch_both_ways_at_once(world, clients, faults, operator):
 
 def test_two_switches_that_find_each_other_do_not_wait_for_each_other():
     assert run_script(switch_both_ways_at_once, Layout()).offences == []
+
+
+async def restart_while_a_switch_waits(world, clients, faults, operator):
+    await asyncio.sleep(5)
+    with faults.lagging("blobs", 12):
+        await write(clients, FILE)
+        switches = [asyncio.create_task(operator.order(Switch("west")))]
+        await until(lambda: has_step(world, "west", "drain"))
+        switches.append(asyncio.create_task(operator.order(Switch("east"), 100)))
+        await until(lambda: has_step(world, "east", "wait for an earlier operation"))
+        await asyncio.sleep(2)
+        restart(world, "east-controller-0")
+        await asyncio.sleep(3)
+    assert [(await switch).outcome for switch in switches] == ["done", "done"]
+    assert operator.writer == "east"
+
+
+def test_a_switch_that_was_only_waiting_is_not_taken_over_as_one_that_was_checked():
+    assert run_script(restart_while_a_switch_waits, Layout()).offences == []
+
+
+def test_no_two_notes_of_an_operation_share_a_name():
+    names = [note._name for note in vars(Operation).values() if isinstance(note, _Note)]
+    assert names and len(names) == len(set(names))

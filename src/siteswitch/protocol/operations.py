@@ -203,7 +203,7 @@ class Operation(Struct):
     """The ids of those that an abort is to end, with spaces between."""
     answered = _Note("answered", str)
     """The site that a `reconcile` did not give up, because it answered."""
-    comes_after = _Note("after", str)
+    comes_after = _Note("comes after", str)
     """The ids of the switches that a switch waits for, as a JSON array."""
     repairs_at_once = _Note("repair", bool)
     """A failover that a release up to 0.5.0 made does not, nor does one whose record was lost."""
