@@ -61,8 +61,13 @@ We first meant `adopt` to refuse whenever the lineages differ. But Django's `mig
 tests show a supported use: migrate, `adopt`, switch, migrate. So a trade is excused if such a note names the table.
 
 A column that is dropped and added under the same name keeps its origin. Otherwise a standby that had lost a column by mistake
-could never be adopted again without dropping the writer's. The rows that the writer has written since are exact, and the others
-show the dropped values until the site runs the migration, as after any `DROP COLUMN`.
+could never be adopted again without dropping the writer's. We first left it at that, and an independent check showed a new
+writer serving the dropped values beside new ones. So a column that the *writer* drops and adds is noted as reborn, and a site
+that has never dropped it lags.
+
+The same check found that an enum's labels can trade too, and so can a composite's fields, which its text knows by place. Those
+are refused until `adopt` has run. A lineage would have let them through, but would need notes and a second placing for every
+table that uses the type, for a migration that is easily split in two.
 
 ## Generated values
 

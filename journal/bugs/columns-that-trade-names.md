@@ -6,4 +6,4 @@
 
 **Fix.** Each site keeps its tables' [lineage](../definitions.md#columns-have-a-lineage), and the writer's travels with its rows. A site whose names mean other columns serves no tables, and `adopt` refuses.
 
-**Test.** `test_a_failover_after_a_column_took_another_s_name_serves_no_old_value` and the two after it, in tests/adoption/test_drafts.py.
+**Test.** `test_a_failover_after_a_column_took_another_s_name_serves_no_old_value` and the three after it, in tests/adoption/test_drafts.py.

@@ -1,6 +1,7 @@
 """A migration through the gateways, with the writer at work or a failover before `adopt` has ended it."""
 
 import asyncio
+from itertools import pairwise
 
 import psycopg
 import pytest
@@ -155,6 +156,10 @@ async def test_a_failover_between_two_renames_serves_no_old_value(app, shop, fir
 
 TRADES = {
     "dropped": ("ALTER TABLE {0} DROP a; ALTER TABLE {0} RENAME b TO a", ["(1,3)", "(2,5)"]),
+    "reborn": (
+        "ALTER TABLE {0} DROP a; ALTER TABLE {0} ADD a int DEFAULT 5; ALTER TABLE {0} ALTER a DROP DEFAULT",
+        ["(1,2,3)", "(2,5,5)"],
+    ),
     "swapped": (
         "ALTER TABLE {0} RENAME a TO t; ALTER TABLE {0} RENAME b TO a; ALTER TABLE {0} RENAME t TO b",
         ["(1,1,3)", "(2,4,5)"],
@@ -186,15 +191,47 @@ async def test_a_failover_after_a_column_took_another_s_name_serves_no_old_value
     assert await app.agree(table) == TRADES[table][1]
 
 
-async def test_adopt_does_not_come_between_two_runs_that_swap_columns(app, shop):
-    await create_pairs(shop, "between_runs")
-    shop.ask(migration := TRADES["swapped"][0].format("between_runs"))
+@pytest.mark.parametrize(("trade", "right"), [("swapped", [(2, 1), (5, 4)]), ("reborn", [(5, 2), (5, 5)])])
+async def test_adopt_does_not_come_between_two_runs_that_leave_the_same_names(app, shop, trade, right):
+    await create_pairs(shop, table := f"twice_{trade}")
+    shop.ask(migration := TRADES[trade][0].format(table))
     [problem] = app.must("adopt", outcome="refused")["problems"]
-    assert f"a of between_runs began as b at {app.writer}, and as a at {app.standby}" in problem
+    assert f"The name a in {table} means one column at {app.writer} and another at {app.standby}" in problem
     await app.sql(app.standby, migration)
     app.must("adopt")
     app.switch()
-    assert shop.ask("SELECT a, b FROM between_runs ORDER BY id") == [(2, 1), (5, 4)]
+    assert shop.ask(f"SELECT a, b FROM {table} ORDER BY id") == right
+
+
+TYPES = {
+    "rank": ("ENUM ('admin', 'member')", "admin", "(1,{owner})"),
+    "span": ("(low int, high int)", "(1,2)", '(1,"{""(2,)""}")'),
+}
+
+
+@pytest.mark.parametrize(
+    ("name", "steps", "reuse"),
+    [
+        (
+            "rank",
+            [f"RENAME VALUE '{old}' TO '{new}'" for old, new in pairwise(["admin", "owner"] * 2)],
+            "ADD VALUE 'admin'",
+        ),
+        ("span", ["RENAME ATTRIBUTE low TO first", "ADD ATTRIBUTE top int"], "DROP ATTRIBUTE first"),
+    ],
+)
+async def test_a_type_s_label_or_place_gets_another_meaning_only_after_adopt(app, shop, name, steps, reuse):
+    made, value, right = TYPES[name]
+    tables = f"CREATE TYPE {name} AS {made}; CREATE TABLE {name}s (id int PRIMARY KEY, held {name}[])"
+    await shop.create(tables, f"INSERT INTO {name}s VALUES (1, ARRAY['{value}'::{name}])")
+    for step in steps:
+        await app.everywhere(f"ALTER TYPE {name} {step}")
+    with pytest.raises(psycopg.errors.InsufficientPrivilege, match="another meaning"):
+        shop.ask(f"ALTER TYPE {name} {reuse}")
+    app.must("adopt")
+    await app.everywhere(f"ALTER TYPE {name} {reuse}")
+    app.must("adopt")
+    assert await app.agree(f"{name}s") == [right]
 
 
 async def test_a_standby_that_swapped_columns_first_serves_no_row_from_before_the_writer_s_run(app, shop):

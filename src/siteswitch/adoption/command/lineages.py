@@ -16,8 +16,8 @@ from siteswitch.protocol.versions import Version
 async def expect_alike(job: Job, kinds: Collection[str]) -> None:
     writer, standby = job.site.name, job.site.peer_name
     problems = [
-        f"The column {name} of {table_of(kind)} began as {ours.origins[name]} at {writer}, and as "
-        f"{theirs.origins[name]} at {standby}. Run the migration that renamed it at both sites."
+        f"The name {name} in {table_of(kind)} means one column at {writer} and another at {standby}. A migration has "
+        "renamed it, or dropped and added it, at only one of them. Run the same statements at the other."
         for kind, (ours, theirs) in (await _pairs(job, kinds)).items()
         if not (ours.excusable or theirs.excusable)
         for name in ours.differences(theirs)[:1]
@@ -34,6 +34,8 @@ async def settle(job: Job, kinds: Collection[str], compared_at: Version) -> None
         if alike or any(lineage.excusable for lineage in pairs[kind]):
             for tables in job.sites.values():
                 await patiently(partial(tables.call, "settle_lineage", kind, compared_at, alike))
+    for tables in job.sites.values():
+        await patiently(partial(tables.call, "free_spellings", compared_at))
 
 
 async def _pairs(job: Job, kinds: Collection[str]) -> dict[str, tuple[Lineage, Lineage]]:

@@ -50,6 +50,7 @@ _SCRIPTS = (
     "carrying",
     "sealing",
     "lineage",
+    "members",
     "rewrites",
     "adopt",
     "replaying",
@@ -171,14 +172,24 @@ class Lineage(Struct, frozen=True):
     origins: dict[str, str]
     traded: bool
     """A name has passed from one column to another."""
+    dropped: list[str]
+    """The origins of the columns that were dropped."""
+    reborn: list[str]
+    """Those of them that were dropped while the site wrote, and added again."""
     excusable: bool
     """That was in a migration whose second run will be known for one."""
 
     def differences(self, other: "Lineage") -> list[str]:
-        """The names that mean another column there, after a trade at either site."""
-        if self.since != other.since or not (self.traded or other.traded):
+        """The names that mean another column there, after a trade or a rebirth at either site."""
+        if self.since != other.since:
             return []
-        return sorted(name for name, origin in self.origins.items() if other.origins.get(name, origin) != origin)
+        reborn = {*self.reborn} - {*other.dropped} | {*other.reborn} - {*self.dropped}
+        traded = self.traded or other.traded
+        return sorted(
+            name
+            for name, origin in self.origins.items()
+            if origin in reborn or (traded and other.origins.get(name, origin) != origin)
+        )
 
 
 class Tables:

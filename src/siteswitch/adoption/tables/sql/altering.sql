@@ -89,6 +89,7 @@ BEGIN
     IF TG_EVENT = 'ddl_command_start' THEN
         PERFORM yield_added_keys() WHERE may_get_key;
         PERFORM set_config('siteswitch.columns', coalesce(jsonb_agg(c), '[]')::text, true) FROM watched_columns() c;
+        PERFORM note_members();
         PERFORM set_config('siteswitch.kin', watched_kin()::text, true), set_config('siteswitch.retyped', '{}', true);
         RETURN;
     END IF;
@@ -107,6 +108,7 @@ BEGIN
             MESSAGE = format('siteswitch refuses to make %s: changes to the adopted table would not all be copied', kin),
             HINT = 'Run `siteswitch adopt --remove` for that table first.';
     END IF;
+    PERFORM expect_same_spellings();
     PERFORM expect_same_values(relation) FROM (SELECT DISTINCT relation FROM columns_before()) c WHERE relation = ANY (retyped);
     renamed := ARRAY(SELECT relation FROM (
         SELECT relation, number, name FROM columns_before() EXCEPT SELECT relation, number, name FROM watched_columns()) c);
@@ -115,7 +117,7 @@ BEGIN
     IF current_setting('siteswitch.gateway', true) = 'off' THEN
         PERFORM note_drafted_columns(relation) FROM unnest(reshaped) relation;
     END IF;
-    PERFORM extend_lineage(relation) FROM unnest(reshaped) relation;
+    renamed := renamed || ARRAY(SELECT relation FROM unnest(reshaped) relation WHERE extend_lineage(relation));
     PERFORM follow_columns(relation, relation = ANY (renamed)) FROM unnest(reshaped) relation;
     PERFORM restore_added_keys() WHERE may_get_key;
 END $$;

@@ -50,7 +50,7 @@ BEGIN
         RETURN NULL;
     END IF;
     RETURN (
-        SELECT format('a restore has left %s without its %s %s. Finish the restore, repeat it, or add that yourself',
+        SELECT format('a restore has left %s without its %s %s. Finish the restore, repeat it, or add that yourself, if need be as NOT VALID',
                       substr(kind, 7), replace(type, 'table ', ''), name)
         FROM adopted a, LATERAL (SELECT type, name FROM rules r WHERE r.relation = a.relation
                                  EXCEPT SELECT * FROM rules_of(a.relation)) missing
