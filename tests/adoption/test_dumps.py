@@ -55,7 +55,7 @@ async def test_a_dump_from_before_the_first_adoption_is_not_served(app):
                     await connection.execute("INSERT INTO items VALUES ('never copied')")
 
             await app.until(is_named)
-            for attempt in (opened.expect_read, insert):
+            for attempt in (opened.view, insert):
                 await app.until(partial(is_refused_for_the_dump, attempt))
 
         async def adopted():
@@ -77,7 +77,7 @@ async def test_a_dump_that_lacks_the_harness_s_schemas_is_not_served(app):
     async with app.guard() as opened:
         await restore(app, app.writer, dump)
         await app.sql(app.writer, "ALTER TABLE items ADD PRIMARY KEY (name)")
-        await app.until(partial(is_refused_for_the_dump, opened.expect_read))
+        await app.until(partial(is_refused_for_the_dump, opened.view))
     await app.drop_harness_schema(app.writer)
     await app.until(adopted, 180)
     assert await app.agree("items") == ["(kept)", "(new)"]

@@ -24,7 +24,7 @@ def database(site):
 
 async def serves(app, site):
     async with app.guard(site) as opened:
-        await app.until(opened.expect_read, 120)
+        await app.until(opened.view, 120)
 
 
 async def write_when_it_can(app, statements):

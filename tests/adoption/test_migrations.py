@@ -199,7 +199,7 @@ async def test_the_three_steps_work_for_a_new_primary_key(app):
             await standby.view()
         wanted = {name: await app.rows(app.writer, f"SELECT t::text FROM app_{name} t ORDER BY 1") for name in KEYS}
         await asyncio.to_thread(app.must, "adopt")
-        await app.until(standby.expect_read)
+        await app.until(standby.view)
     for name, rows in wanted.items():
         assert (len(rows), await app.agree(f"app_{name}")) == (3, [row for (row,) in rows])
     assert not any(tally["copied"] or tally["mended"] for tally in app.must("adopt")["tables"].values())

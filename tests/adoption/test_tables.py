@@ -227,7 +227,7 @@ async def test_an_acknowledged_delete_is_never_read_at_a_lagging_or_cut_off_site
         with pytest.raises(guard.Unavailable):
             await standby.view()
         app.lab.heal()
-        await app.until(standby.expect_read)
+        await app.until(standby.view)
         assert await west.fetch("SELECT FROM users WHERE id = 120") == []
     app.lab.unstall("rows")
 
@@ -242,7 +242,7 @@ async def test_a_site_whose_table_keeps_a_deleted_row_serves_nothing(app):
         await app.until(lambda: app.rows("west", "SELECT FROM siteswitch_tables.unplaced WHERE name = '3001'"))
         assert await app.rows("west", "SELECT FROM users WHERE visits = 77 AND id = 3001") == []
         await app.sql("west", "DROP PUBLICATION keep")
-        await app.until(standby.expect_read)
+        await app.until(standby.view)
     await app.agree("users")
 
 

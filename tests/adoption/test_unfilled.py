@@ -96,7 +96,7 @@ async def test_a_guard_that_has_served_notices_rows_of_a_table_that_is_not_adopt
                 pass
             await rows.close()
         app.must("adopt", "--overwrite-standby")
-        await app.until(warm.expect_read)
+        await app.until(warm.view)
 
 
 async def test_tables_can_be_let_go_at_a_site_whose_database_was_lost(app):

@@ -187,7 +187,7 @@ def test_a_failover_undoes_no_delete_whose_rows_have_not_arrived(app, ways):
     ways.lab.cut("east", "west")
     ways.lab.cut("east", "witness")
     app.fail_over()
-    ways.until(ways.guards["west"].expect_read)
+    ways.until(ways.guards["west"].view)
     assert at_once(partial(ways.has, "west"), names) == []
 
 
@@ -212,7 +212,7 @@ def back_after_the_rejoin(app, ways):
     assert {f"{way}-unseen" for way in lenient} <= set(acknowledged)
     ways.lab.start("west")
     assert ways.lab.run("rejoin", "--site", "west")[0] in (0, 5)
-    ways.until(ways.guards["east"].expect_read)
+    ways.until(ways.guards["east"].view)
     return at_once(partial(ways.has, "east"), acknowledged)
 
 
