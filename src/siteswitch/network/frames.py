@@ -18,7 +18,7 @@ from msgspec import msgpack
 from siteswitch.config import ConfigError, Tls
 from siteswitch.runtime.keepalive import keep_alive
 
-WIRE = "siteswitch/3"
+WIRE = "siteswitch/4"
 _COMPRESSED_WIRE = f"{WIRE}+zstd"
 _COMPRESSION = zstandard.ZstdCompressionParameters.from_level(1, window_log=15, hash_log=13)
 MAX_FRAME_BYTES = 64 << 20
