@@ -79,6 +79,17 @@ async def test_a_cache_that_could_not_be_emptied_stays_closed(cache):
             application.get("page")
 
 
+async def test_a_password_that_was_replaced_no_longer_opens_the_cache(cache):
+    await cache.empty_once("now")
+    with client() as operator:
+        operator.config_set("requirepass", "another")
+    restarted = FencedCache("east", f"unix://:another@/proc/self/cwd/{SOCKET}?db=1")
+    await restarted.empty_once("now")
+    await restarted.close()
+    with client(cache.user) as application, pytest.raises(redis.AuthenticationError):
+        application.get("page")
+
+
 async def test_a_server_that_lets_no_user_be_made_is_emptied_and_named(cache):
     with client() as operator:
         operator.set("page", "old")

@@ -36,6 +36,7 @@ _MAY_EMPTY = """
         if refusal.err and not string.find(refusal.err, 'syntax error') then return refusal end
     end"""
 """A server looks at a command's options only once it has allowed the command."""
+_RIGHTS = "~*", "&*", "+@all", "-@admin"
 _ANSWER_S = 2.0
 _GATEWAY = "siteswitch-gateway"
 _NO_DATA = {"NULL", "auth", "hello", "client", "ping", "info", "config", "latency", "slowlog"}
@@ -65,7 +66,7 @@ class FencedCache:
             if await call("EVAL", _EMPTY_ONCE, len(_KEYS), *_KEYS, era):
                 log.info("emptied the application's cache")
             try:
-                await call("ACL", "SETUSER", self.user, "on", self._login, "~*", "&*", "+@all", "-@admin")
+                await call("ACL", "SETUSER", self.user, "on", "resetpass", self._login, *_RIGHTS)
                 self._refusal = ""
             except ResponseError as refusal:
                 self._refusal = str(refusal)
