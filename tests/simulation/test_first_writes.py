@@ -8,9 +8,10 @@ from unittest.mock import patch
 import pytest
 from steps import lines, refuse, until, write
 
-from siteswitch.protocol.messages.moves import Yield
+from siteswitch.protocol.messages.moves import Inherit, Yield
 from siteswitch.protocol.messages.readiness import Probe
 from siteswitch.protocol.operations import Failover, Switch
+from siteswitch.scribe import handoff
 from siteswitch_lab.simulation.clients import PAGES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
@@ -181,3 +182,32 @@ async def lose_the_controller_on_the_way_back(world, clients, faults, operator):
 
 def test_a_switch_that_went_back_is_aborted_whichever_controller_ends_it():
     assert run_script(lose_the_controller_on_the_way_back, Layout()).offences == []
+
+
+async def fail_the_trial_after_a_long_fence(stall_s, world, clients, faults, operator):
+    """The last step under the fence is slow at west, whose database then refuses the trial writes."""
+
+    async def slowly(site):
+        if site.name == "west" and not fenced_at:
+            fenced_at.append(world.loop.now)
+            await asyncio.sleep(stall_s)
+
+    async def noting(node, message, timeout_s):
+        if isinstance(message, Inherit) and message.order.to == "east" and not latest:
+            latest.append(world.loop.now + message.order.drain_timeout_s + message.order.max_pause_s)
+        return await call(node, message, timeout_s)
+
+    await asyncio.sleep(5)
+    west, call, fenced_at, latest = world.storage.sites["west"], world.network.call, [], []
+    world.network.call, handoff.take_final_numbers = noting, slowly  # The script has its own process.
+    with once_open(world, patch.object(west.rows[0], "try_write", refuse)):
+        ended = await operator.order(Switch("west"), 200)
+    world.network.call = call  # With no trial, `once_open` would still be waiting for one.
+    assert (ended.outcome, ended.writer) == ("aborted", "east")
+    assert max([world.loop.now, *latest]) - fenced_at[0] < 60
+    assert bool(ended.trial_failure) == bool(latest) == (stall_s < 45)
+
+
+@pytest.mark.parametrize("stall_s", [44, 56])
+def test_a_fence_leaves_the_trial_and_the_way_back_their_share_of_the_minute(stall_s):
+    assert run_script(partial(fail_the_trial_after_a_long_fence, stall_s), Layout()).offences == []

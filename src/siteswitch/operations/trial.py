@@ -39,6 +39,9 @@ _SETTLING_S = 3.0
 _AGAIN_S = 0.25
 _ASK_S = 2.0
 _LEAST_WAY_BACK_S = 10.0
+"""`LONGEST_HANDOFF_S` leaves it this, unless a hook or the loss of a controller has taken it."""
+_TURNING_S = 1.5
+"""For the way back's own check."""
 
 
 async def before_switch(run: Run, order: operations.Switch | operations.Rehearse, state: State, survey: Survey) -> str:
@@ -99,14 +102,15 @@ async def after_switch(
         if ended.outcome != "done" or not _moved_by(run, operation.id):
             return ended
         run.step(TRY)
-        patience_s = max(_SETTLING_S, min(_FIRST_WRITE_S, left_s / 2))
+        spare_s = MAX_PAUSE_S - waited_s - _TURNING_S - _LEAST_WAY_BACK_S
+        patience_s = max(_SETTLING_S, min(_FIRST_WRITE_S, left_s / 2, spare_s))
         if not (problems := await _first_writes(run, survey, operation.id, patience_s, ask_guards=True)):
             return ended
         operation.trial_failure = _failure(run, problems)
     failure, back = operation.trial_failure or "", None
     # The order's limit is for its own fence. Staying would be a pause with no end, so the way back is always tried.
     used_s = waited_s + earlier_s + clock.now() - began
-    left_s = max(MAX_PAUSE_S - used_s, _LEAST_WAY_BACK_S)
+    left_s = max(MAX_PAUSE_S - used_s - _TURNING_S, _LEAST_WAY_BACK_S)
     if unattended_s is not None and not operation.part_of and _moved_by(run, operation.id):
         back = operations.Switch(
             site.peer_name, left_s / 2, left_s / 2, accept_untried=True, why=f"The way back from switch {operation.id}."

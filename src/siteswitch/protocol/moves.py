@@ -16,6 +16,8 @@ from siteswitch.protocol.operations import Operation
 
 SHORT_S = 1.0
 """The longest drain after the fence that is accepted without an apology."""
+LONGEST_HANDOFF_S = 45.0
+"""For held writes and the fence together. The rest of the promised minute is for the trial writes and the way back."""
 HUNG_S = 20.0
 _QUICK_S = 0.08
 """Accepted at once. What is accepted then doubles in this time, or sooner under a short drain timeout:"""
