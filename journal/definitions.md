@@ -20,8 +20,10 @@ could [add code between that look and the plan](bugs/definitions-that-race-a-pla
 | **A table that is only locked** | Chosen. Commands take `SHARE` and statements `ROW EXCLUSIVE`. Those conflict with each other, and neither with itself. |
 
 A statement never waits: if it cannot get the lock, it runs confined. A command waits for the statements that are running.
-`CREATE INDEX CONCURRENTLY` commits its index before its event trigger fires, but rows use the index only after it has waited
-for the table's writers. So a statement that writes now takes its own lock on the table before it looks.
+`CREATE INDEX CONCURRENTLY` commits its index before it ends, so it takes the lock as it starts. We first thought that needless,
+since rows use such an index only after it has waited for the table's writers. But the executor evaluates an index's constants as
+it opens it, ready or not, and an independent check had an owner's function run as the harness at the first try. That check also
+made a child table inside `CREATE SCHEMA`, for which no trigger had fired.
 
 ## Rules are listed as they are made
 

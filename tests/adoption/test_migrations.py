@@ -128,6 +128,7 @@ async def test_the_table_s_owner_may_change_a_type_if_that_keeps_every_value(app
         "CREATE TABLE up (LIKE app_prices) PARTITION BY LIST (id); ALTER TABLE up ATTACH PARTITION app_prices DEFAULT",
         "CREATE TABLE kin (LIKE app_prices); ALTER TABLE app_prices INHERIT kin",
         "CREATE TABLE kin () INHERITS (app_prices)",
+        "CREATE SCHEMA kindred CREATE TABLE kin () INHERITS (public.app_prices)",
     ],
 )
 async def test_an_adopted_table_gets_no_parent_and_no_child(app, change):

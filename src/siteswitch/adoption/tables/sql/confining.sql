@@ -177,8 +177,6 @@ CREATE FUNCTION change_table(
     uses_defaults boolean DEFAULT false
 ) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM take_rights(of);
-    EXECUTE format('LOCK ONLY %s IN ROW EXCLUSIVE MODE', of);  -- CREATE INDEX CONCURRENTLY waits for this before rows use its index.
     PERFORM FROM run_on(
         ARRAY[of], ARRAY[before, after || ' RETURNING NULL::text, NULL::jsonb'], names, images, coalesce(settings, '{}'),
         writing_runs_code(of) OR uses_defaults OR current_setting('session_replication_role') <> 'replica');

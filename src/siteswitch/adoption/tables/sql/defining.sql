@@ -7,12 +7,29 @@
 -- that `reading_runs_code` must get as well: a statement that is not confined finds the catalog as its planner will.
 CREATE FUNCTION lock_if_adding_code(tag text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-    IF tag IN ('CREATE STATISTICS', 'CREATE CAST', 'ALTER DOMAIN', 'ALTER TYPE', 'CREATE FOREIGN TABLE', 'ALTER FOREIGN TABLE')
+    IF tag IN ('CREATE STATISTICS', 'CREATE CAST', 'ALTER DOMAIN', 'ALTER TYPE')
+        OR EXISTS (SELECT FROM pg_event_trigger_ddl_commands() JOIN pg_inherits ON inhrelid = objid
+                   JOIN pg_class p ON p.oid = inhparent WHERE classid = p.tableoid AND relkind = 'r')
         OR tag = 'CREATE INDEX' AND EXISTS (
             SELECT FROM pg_event_trigger_ddl_commands() JOIN pg_index ON indexrelid = objid JOIN pg_class t ON t.oid = indrelid
             WHERE relpersistence <> 't' AND (is_code(indexprs) OR is_code(indpred)))
     THEN
         LOCK code_lock IN SHARE MODE;
+    END IF;
+END $$;
+
+-- `watch_altering` refuses the usual ways to make a child, and does not fire for these.
+CREATE FUNCTION expect_no_child() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    parent regclass;
+BEGIN
+    SELECT inhparent INTO parent FROM pg_event_trigger_ddl_commands() JOIN pg_inherits ON inhrelid = objid
+    JOIN pg_trigger ON (tgrelid, tgname) = (inhparent, 'siteswitch_insert')
+    WHERE classid = 'pg_class'::regclass AND position('\000t\000'::bytea IN tgargs) > 0;
+    IF FOUND THEN
+        RAISE insufficient_privilege USING
+            MESSAGE = format('siteswitch refuses to make a partition or a child of %s: its rows would not be copied', parent),
+            HINT = 'Run `siteswitch adopt --remove` for that table first.';
     END IF;
 END $$;
 
@@ -26,13 +43,18 @@ BEGIN
         IF TG_TAG NOT IN (
             'ALTER TABLE', 'CREATE INDEX', 'ALTER INDEX', 'CREATE TRIGGER', 'ALTER TRIGGER', 'CREATE POLICY', 'ALTER POLICY',
             'CREATE RULE', 'ALTER RULE', 'CREATE FUNCTION', 'CREATE STATISTICS', 'CREATE CAST', 'ALTER DOMAIN', 'ALTER TYPE',
-            'CREATE FOREIGN TABLE', 'ALTER FOREIGN TABLE')
+            'CREATE TABLE', 'CREATE SCHEMA', 'CREATE FOREIGN TABLE', 'ALTER FOREIGN TABLE')
         THEN
             RETURN;
         END IF;
     END IF;
     IF NOT has_event_triggers() THEN
         RETURN;
+    ELSIF TG_EVENT = 'ddl_command_start' AND TG_TAG = 'CREATE INDEX' THEN
+        -- Such a command commits its index before it ends, and merely to open an index evaluates what is constant in it.
+        IF current_query() ~* '\mCONCURRENTLY\M' THEN
+            LOCK code_lock IN SHARE MODE;
+        END IF;
     ELSIF TG_EVENT = 'ddl_command_start' THEN
         PERFORM note_generating_functions();
     ELSIF TG_EVENT = 'sql_drop' THEN
@@ -42,6 +64,7 @@ BEGIN
     ELSIF TG_TAG = 'CREATE FUNCTION' THEN
         PERFORM expect_same_generating_functions();
     ELSE
+        PERFORM expect_no_child() WHERE TG_TAG IN ('CREATE SCHEMA', 'CREATE FOREIGN TABLE', 'ALTER FOREIGN TABLE');
         PERFORM lock_if_adding_code(TG_TAG);
         PERFORM list_defined_rules();
     END IF;
@@ -49,7 +72,7 @@ END $$;
 
 -- The first is not enabled always, so that a confined statement, which makes a function of its own, does not pay for it.
 CREATE EVENT TRIGGER siteswitch_defining ON ddl_command_start
-WHEN TAG IN ('CREATE FUNCTION') EXECUTE FUNCTION watch_defining();
+WHEN TAG IN ('CREATE FUNCTION', 'CREATE INDEX') EXECUTE FUNCTION watch_defining();
 CREATE EVENT TRIGGER siteswitch_defined ON ddl_command_end EXECUTE FUNCTION watch_defining();
 CREATE EVENT TRIGGER siteswitch_dropped ON sql_drop EXECUTE FUNCTION watch_defining();
 ALTER EVENT TRIGGER siteswitch_defined ENABLE ALWAYS;

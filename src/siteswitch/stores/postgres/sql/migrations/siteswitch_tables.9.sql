@@ -12,7 +12,7 @@ CREATE FUNCTION watch_defining() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGI
 DO $$
 BEGIN
     CREATE EVENT TRIGGER siteswitch_defining ON ddl_command_start
-    WHEN TAG IN ('CREATE FUNCTION') EXECUTE FUNCTION watch_defining();
+    WHEN TAG IN ('CREATE FUNCTION', 'CREATE INDEX') EXECUTE FUNCTION watch_defining();
     CREATE EVENT TRIGGER siteswitch_defined ON ddl_command_end EXECUTE FUNCTION watch_defining();
     CREATE EVENT TRIGGER siteswitch_dropped ON sql_drop EXECUTE FUNCTION watch_defining();
     ALTER EVENT TRIGGER siteswitch_defined ENABLE ALWAYS;
