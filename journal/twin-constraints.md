@@ -10,6 +10,8 @@
 
 We built 3. Foreign keys and unique constraints get twins too, since a deferred trigger's statements are checked by them.
 
+`adopt` and the auditors at first raced to make the table, and the loser ended `needs_attention`. They now take turns.
+
 **Cost.** A database that has a deferrable trigger gets an empty table in each schema with a deferrable constraint. A commit that may have queued such a trigger makes one insert for each of those schemas, in each round. We did not time it.
 
 **Limits.** An auditor makes a twin within a second of its constraint. Until then, and in a schema where the harness may not create a table, the mode is the declared one or that of `ALL`.

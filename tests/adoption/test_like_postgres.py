@@ -1,6 +1,7 @@
 """Through the gateway, an adopted database answers as a plain one does."""
 
 import asyncio
+import contextlib
 import re
 import subprocess
 import sys
@@ -185,6 +186,18 @@ async def test_the_twins_of_constraints_come_and_go_with_them(app, connect):
     await app.until(lambda: become(["a, b"], True))
     await app.sql(app.writer, "DROP TABLE side.t")
     await app.until(lambda: become([], False))
+
+
+async def test_two_who_make_the_twins_at_once_do_not_collide(app, connect):
+    async def keep(connection, wanted):
+        with contextlib.suppress(asyncpg.LockNotAvailableError):  # `adopt` and the auditors try again after that.
+            await connection.execute("SELECT siteswitch_tables.keep_twins($1)", wanted)
+
+    async with app.connect() as one, app.connect() as other:
+        for _ in range(10):
+            await keep(one, False)
+            await asyncio.gather(keep(one, True), keep(other, True))
+    await app.until(lambda: app.rows(app.writer, "SELECT FROM pg_class WHERE relname = 'siteswitch_twins'"))
 
 
 async def test_checking_constraints_twice_in_a_statement_is_no_commit(app, connect):

@@ -149,9 +149,10 @@ async def test_a_change_that_bypasses_the_guard_is_refused(app, site, prefix):
     for change in ("INSERT INTO users VALUES (-1, '')", "UPDATE users SET visits = 9 WHERE id = 1", "TRUNCATE posts"):
         with REFUSED:
             await app.sql(site, prefix + change)
-    with REFUSED:
-        await app.sql(site, "DELETE FROM users WHERE id = 1")
-    await app.sql(site, "DELETE FROM users WHERE id = -1; INSERT INTO log VALUES ('not adopted')")
+    for matched_or_not in (1, -1):
+        with REFUSED:
+            await app.sql(site, f"DELETE FROM users WHERE id = {matched_or_not}")
+    await app.sql(site, "UPDATE users SET visits = 9 WHERE id = -1; INSERT INTO log VALUES ('not adopted')")
 
 
 async def test_cascades_key_changes_swaps_and_savepoints_reach_the_standby(app):

@@ -72,6 +72,7 @@ CREATE FUNCTION keep_twins(wanted boolean) RETURNS void LANGUAGE plpgsql WITH SE
 DECLARE
     step text;
 BEGIN
+    PERFORM pg_advisory_xact_lock(21335, -26);  -- `adopt` and each auditor call this, and would take the same steps.
     FOR step IN
         WITH own AS MATERIALIZED (
             SELECT connamespace AS home, conname, contype, condeferred FROM pg_constraint JOIN pg_namespace n ON n.oid = connamespace
