@@ -311,7 +311,8 @@ async def test_running_it_again_puts_right_what_was_done_with_the_triggers_off(a
     before = await app.agree(*TABLES)
     damage = """UPDATE users SET visits = -4 WHERE id = 40; DELETE FROM users WHERE id = 4000;
                 INSERT INTO users VALUES (-9, '')"""
-    await app.sql(app.standby, f"ALTER TABLE users DISABLE TRIGGER USER; {damage}")
+    no_cascade = "SET session_replication_role = replica"  # `posts` would refuse its DELETE, though that finds no row.
+    await app.sql(app.standby, f"ALTER TABLE users DISABLE TRIGGER USER; {no_cascade}; {damage}")
     assert "1 rows that" in app.must("adopt", outcome="needs_attention")["problems"][0]
     assert app.must("adopt", "--overwrite-standby")["tables"]["users"]["mended"] == 1
     assert await app.agree(*TABLES) == before
