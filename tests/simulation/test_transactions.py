@@ -215,6 +215,39 @@ def test_a_promotion_that_starts_again_or_elsewhere_applies_the_same_ones(back, 
     run(script)
 
 
+@pytest.mark.parametrize("back", [False, True])
+def test_a_promotion_that_starts_again_or_elsewhere_leaves_out_the_same_ones_of_the_last_release(back, monkeypatch):
+    async def script(world, clients, faults, operator):
+        west, failed = world.storage.sites["west"], []
+        record = west.casebook.record
+
+        async def fail_after_the_first_losses(findings):
+            if west.rows[0].tables.losses and (back or not failed):
+                failed.append(True)
+                raise StoreError("the connection was lost")
+            await record(findings)
+
+        west.casebook.record = fail_after_the_first_losses
+        kept = await transact(world, WEB, ["row-1", "row-2"])
+        both = await two_of_the_last_release(world)
+        with faults.cut([("east", "west"), ("east", "witness"), ("witness", "east")]):
+            failover = asyncio.create_task(operator.order(Failover("west")))
+            await until(lambda: failed)
+        if back:
+            with faults.stopped("west"):
+                await asyncio.sleep(5)
+                assert (await operator.order(Failover("east"))).outcome == "done"
+        else:
+            assert (await failover).outcome == "done"
+        del west.casebook.record
+        rows = world.storage.sites["east" if back else "west"].rows[0]
+        assert set(rows.tables.losses) == {r.version for one in both for r in one.revisions}
+        assert [rows.head(r.key).version for r in kept.revisions] == [r.version for r in kept.revisions]
+
+    monkeypatch.setattr(chain, "_PAGE_ENTRIES", 1)
+    run(script)
+
+
 def test_a_large_transaction_holds_up_no_other_before_it_takes_its_place(monkeypatch):
     async def script(world, clients, faults, operator):
         large = asyncio.create_task(transact(world, WEB, [f"row-{n}" for n in range(8)]))
