@@ -54,6 +54,7 @@ SERIALIZABLE stays refused. Both halves of a write skew are running when they ar
 ## What was checked
 
 - `model/tables.pml` holds in 4.4 million states, and with a delete, a change of the schema or an incomplete failover added. It fails without each of twelve safeguards.
-- The simulator's transactions now hold locks, and every one that a database has shown must last. tests/simulation/test_placed_transactions.py takes out nine safeguards in turn.
+- The simulator's transactions now hold locks, and every one that a database has shown must last. tests/simulation/test_placed_transactions.py takes out ten safeguards in turn.
 - In the simulator a commit takes one round trip, and one that deletes or is partial takes two. Nothing was timed on a lab.
+- 25 fresh seeds that run transactions passed, half of them with stores that lose data. Seed 239 then showed [an older fault](bugs/rival-never-gets-a-transaction.md).
 - An independent check ran transfers through the library, Django and the gateway, at both levels, under 29 faults, and found no broken promise. By other means it found the half migration above, a 40001 at the standby in place of `WrongSite`, and a block that lowered its connection's level to READ COMMITTED. Those are fixed.

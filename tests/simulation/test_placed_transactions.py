@@ -4,12 +4,14 @@ import asyncio
 import contextlib
 import copy
 from functools import partial
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 from steps import until
 
 from siteswitch.adoption.connections import carrying
+from siteswitch.operations import rejoin
 from siteswitch.protocol import promotion, quorum
 from siteswitch.protocol.journal import Fate
 from siteswitch.protocol.operations import Failover, Rejoin, Switch
@@ -22,6 +24,7 @@ from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
 
 WEB, PARTIAL = "east-web-0", {"partial": True}
+SHORT_JOURNAL = Layout(witness=False, journal_records=50)
 
 
 def is_anywhere(world, name):
@@ -121,6 +124,30 @@ async def refuse_at_one_site_what_its_rival_applies(world, clients, faults, oper
     await operator.order(Rejoin("east"))
 
 
+async def apply_a_transaction_in_the_rival_s_void_range(world, clients, faults, operator):
+    """Seen in seed 239. The rival's database takes no version of that range, and the journal is soon collected."""
+
+    async def recall_once_collected(*arguments, recall=rejoin.recall_voided):
+        await until(lambda: world.journal_start() > transaction.revisions[0].version)
+        await asyncio.sleep(2)
+        await recall(*arguments)
+
+    await operator.order(Switch("west"))
+    with faults.stopped("east"):
+        await operator.order(Failover("west", confirm_down=("east",)))
+        transaction = await transact(world, "west-web-0", ["row-0", "row-1"], tells=False)
+        disaster = contextlib.ExitStack()
+        disaster.enter_context(faults.stopped("west"))
+    with disaster:
+        await operator.order(Failover("east", confirm_down=("west",)))
+    with faults.stopped("east"):
+        await asyncio.sleep(3)
+        await operator.order(Failover("west", confirm_down=("east",)))
+    await asyncio.sleep(3)
+    with mock.patch.object(rejoin, "recall_voided", recall_once_collected):
+        await operator.order(Rejoin("east"))
+
+
 async def restore_the_only_database_that_had_a_commit(world, clients, faults, operator):
     """The failover has missed it, and its outcome never reached the journal. It must still be listed."""
     faults.loses_data, [rows] = True, world.storage.sites["east"].rows
@@ -175,29 +202,40 @@ def rival_s_transactions_kept(patch):
     patch(rivals, "_lose_withdrawn", lambda *_: asyncio.sleep(0))
 
 
+def transactions_handed_over_late(patch):
+    rows_of = rivals._rows_of_transactions
+    patch(rivals, "_rows_of_transactions", lambda _: [])
+    patch(rejoin, "hand_over_voided", lambda site, state: rivals._hand_over(site, state, rows_of))
+
+
 def voided_places_not_recalled(patch):
     patch(voided, "_placed_rows", lambda _: [])
 
 
 @pytest.mark.parametrize(
-    ("remove", "script", "witness"),
+    ("remove", "script", "layout"),
     [
-        (open_ones_left_out, fail_over_after_a_commit_that_nobody_reports, True),
-        (open_ones_not_asked_about, fail_over_after_a_broken_transaction_s_successor, True),
-        (late_intent_placed, send_an_intent_after_its_transaction_has_ended, True),
-        (refused_before_that_is_safe, break_a_connection_as_the_site_is_cut_off, True),
-        (refused_before_the_standby_knows, break_a_connection_as_the_standby_is_cut_off, True),
-        (restarted_database_believed, partial(restore_the_writer_to_just_before_a_commit, {}), True),
-        (partial_one_acknowledged_as_it_commits, partial(restore_the_writer_to_just_before_a_commit, PARTIAL), True),
-        (rival_s_transactions_kept, refuse_at_one_site_what_its_rival_applies, False),
-        (voided_places_not_recalled, restore_the_only_database_that_had_a_commit, True),
+        (open_ones_left_out, fail_over_after_a_commit_that_nobody_reports, Layout()),
+        (open_ones_not_asked_about, fail_over_after_a_broken_transaction_s_successor, Layout()),
+        (late_intent_placed, send_an_intent_after_its_transaction_has_ended, Layout()),
+        (refused_before_that_is_safe, break_a_connection_as_the_site_is_cut_off, Layout()),
+        (refused_before_the_standby_knows, break_a_connection_as_the_standby_is_cut_off, Layout()),
+        (restarted_database_believed, partial(restore_the_writer_to_just_before_a_commit, {}), Layout()),
+        (
+            partial_one_acknowledged_as_it_commits,
+            partial(restore_the_writer_to_just_before_a_commit, PARTIAL),
+            Layout(),
+        ),
+        (rival_s_transactions_kept, refuse_at_one_site_what_its_rival_applies, Layout(witness=False)),
+        (transactions_handed_over_late, apply_a_transaction_in_the_rival_s_void_range, SHORT_JOURNAL),
+        (voided_places_not_recalled, restore_the_only_database_that_had_a_commit, Layout()),
     ],
     ids=lambda value: getattr(value, "__name__", ""),
 )
-def test_transactions_stay_whole_with_each_safeguard_and_do_not_without(monkeypatch, remove, script, witness):
-    assert run_script(partial(warmed_up, script), Layout(witness=witness)).offences == []
+def test_transactions_stay_whole_with_each_safeguard_and_do_not_without(monkeypatch, remove, script, layout):
+    assert run_script(partial(warmed_up, script), layout).offences == []
     remove(monkeypatch.setattr)
-    assert "whole_transactions" in dict(run_script(partial(warmed_up, script), Layout(witness=witness)).offences)
+    assert "whole_transactions" in dict(run_script(partial(warmed_up, script), layout).offences)
 
 
 async def break_a_connection(world, clients, faults, operator):
