@@ -29,7 +29,8 @@ Only a resend that gets 404 or 412 pays, with two calls to the database and one 
 | The commit refuses a put whose key has changed since its look. | Each try stores the body again, so large puts to a busy name could fail. |
 | The commit raises the date itself. | The row would differ from its parcel. |
 | Use the intent's time alone, and never let that fall, across scribes too. | This was the plan. One scribe whose clock was a year fast would then freeze every file's date, and every report's, for a year. It also misses a date that an earlier release or an adopted bucket gave. |
-| **Use the intent's time, which never falls within an epoch, or the key's date if that is later.** | Puts that race share a clock. What came before them is there for each to see. |
+| The same, but let the time fall with each new epoch. | We built this first. An independent check had the clock an hour fast for one write, and every file's date then stood still for that hour, so clients kept old bytes. |
+| **Use the intent's time, which is never before that of an open intent of its key, or the key's date if that is later.** | Puts that race share a clock. What came before them is there for each to see. A wrong clock marks only the keys that were written under it. |
 
 The look at the key is the one that the old way made too. It now comes before the body is stored, so no put is ever tried again for its date.
 

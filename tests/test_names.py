@@ -109,6 +109,16 @@ async def test_only_a_few_requests_go_to_a_bucket_whose_name_hangs(servers):
             await asyncio.sleep(0.05)
 
 
+async def test_a_bucket_that_answers_is_not_rationed_though_its_name_hangs(servers):
+    """Its requests find open connections, and need no look-up."""
+    bucket = S3Bodies(BLOBS)
+    async with asyncio.timeout(PATIENCE_S):
+        while not names.is_silent(LOST):
+            await asyncio.sleep(0.05)
+    await bucket._nodes.call(lambda _: asyncio.sleep(0))
+    assert await asyncio.gather(*(bucket._nodes.call(lambda _: asyncio.sleep(0)) for _ in range(300))) == [None] * 300
+
+
 async def test_a_name_keeps_its_address_while_its_server_is_silent(servers):
     assert await names.addresses_of("here.test") == ["127.0.0.1"]
     servers.silent.add("here.test")

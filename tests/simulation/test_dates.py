@@ -26,12 +26,39 @@ async def store(world, write):
     return receipt.version, date_of(revision)
 
 
-async def put_as_the_clock_is_set_back(world, *_):
+async def race_as_the_clock_is_set_back(world, *_):
+    """The second put looks at the key before the first has committed, and commits after it."""
     await asyncio.sleep(8.1 - world.loop.now)
-    assert (await store(world, PUT))[1] == 8
+    writer, looked, dated = world.services["east-web-0"]._writer, asyncio.Barrier(2), []
+    real = writer._dated
+
+    async def look_together(put, at):
+        dated.append(await real(put, at))
+        is_second = len(dated) == 2
+        await looked.wait()
+        await asyncio.sleep(0.5 * is_second)
+        return dated[is_second]
+
+    writer._dated = look_together
+    first = asyncio.create_task(store(world, PUT))
+    while not dated:
+        await asyncio.sleep(0.001)
     with patch.object(time, "time", lambda: world.loop.now - 5):
-        other = replace(PUT, revision=replace(PUT.revision, key=("media", "another")))
-        assert (await store(world, other))[1] == 8
+        second = await store(world, PUT)
+    del writer._dated
+    assert await first < second
+    assert ((await first)[1], second[1]) == (8, 8)
+
+
+async def put_after_the_clock_was_fast(world, *_):
+    await asyncio.sleep(8.1 - world.loop.now)
+    with patch.object(time, "time", lambda: world.loop.now + 3600):
+        await store(world, replace(PUT, revision=replace(PUT.revision, key=("media", "another"))))
+    _, old = await store(world, PUT)
+    await asyncio.sleep(2)
+    version, new = await store(world, PUT)
+    _, repaired = await store(world, replace(PUT, basis=version))
+    assert old < new < repaired <= world.loop.now
 
 
 async def put_older_bytes_back(world, *_):
@@ -42,6 +69,6 @@ async def put_older_bytes_back(world, *_):
 
 
 @pytest.mark.parametrize("relays", [0, 1])
-@pytest.mark.parametrize("script", [put_as_the_clock_is_set_back, put_older_bytes_back])
+@pytest.mark.parametrize("script", [race_as_the_clock_is_set_back, put_after_the_clock_was_fast, put_older_bytes_back])
 def test_a_date_follows_the_scribes_clock_but_never_backwards(script, relays):
     assert run_script(script, Layout(relays=relays, carry_bytes=ALL)).offences == []

@@ -74,8 +74,8 @@ class Forwarder:
             reply = await self._site.network.call(scribe, Intend([i for call in calls for i in call]), timeout_s)
         except Unreachable:
             reply = Admitted("unknown")
-        firsts = accumulate(map(len, calls[:-1]), initial=reply.first)
-        return [Admitted(reply.answer, first, at=reply.at) for first in firsts]
+        spans = pairwise(accumulate(map(len, calls), initial=0))
+        return [Admitted(reply.answer, reply.first + start, dates=reply.dates[start:end]) for start, end in spans]
 
     async def _settle(self, calls: list[list[tuple[Version, Fate]]]) -> Sequence[None]:
         for scribe in self._scribes:

@@ -46,8 +46,8 @@ class Numbered(NamedTuple):
     at: int
 
 
-def _numbered(reply: Admitted, intents: list[Intent]) -> list[Numbered]:
-    return [Numbered(version, reply.at) for version in range(reply.first, reply.first + len(intents))]
+def _numbered(reply: Admitted) -> list[Numbered]:
+    return [Numbered(version, at) for version, at in enumerate(reply.dates, reply.first)]
 
 
 class _Contended(Exception):
@@ -64,7 +64,7 @@ class Admission:
         self._puts = Batcher(site.tasks, self._admit_puts, at_once=500, apart_s=_APART_S)
         self._carried = Batcher(site.tasks, self._admit_puts, at_once=500, apart_s=_APART_S)
         self._parcels = Batcher(site.tasks, self._ship, at_once=500, weigh=lambda call: bytes_in(call.parcels))
-        self._deletes = Batcher(site.tasks, self._admit_deletes, at_once=500)
+        self._deletes = Batcher(site.tasks, self._admit_deletes, at_once=500, apart_s=_APART_S)
         self._fates = Batcher(site.tasks, self.settle_together, at_once=50, size=5_000, apart_s=_APART_S)
         self._confirmations = Batcher(site.tasks, self._confirm, at_once=500, size=5_000, apart_s=_APART_S)
         self._expectations = Batcher(site.tasks, self._expect, at_once=8, size=ANY_NUMBER)
@@ -190,14 +190,14 @@ class Admission:
     async def _admit_puts(self, intents: list[Intent]) -> Sequence[Numbered]:
         for reply in await self._through_relay(Intend(intents)):
             if reply.answer == "yes":
-                return _numbered(reply, intents)
+                return _numbered(reply)
             if reply.answer == "elsewhere":  # The scribe is fencing, and must not be asked again by every guard.
                 raise self._redirect()
-        return await self._admit(intents)
+        return _numbered(await self._admit(intents))
 
     async def _admit_deletes(self, intents: list[Intent]) -> Sequence[Numbered | None]:
         try:
-            return await self._admit(intents) if intents else []
+            return _numbered(await self._admit(intents)) if intents else []
         except _Contended as contended:
             free = [not (follows_puts(intent) and intent.key in contended.keys) for intent in intents]
         versions = iter(await self._admit_deletes(list(itertools.compress(intents, free))))
@@ -224,9 +224,10 @@ class Admission:
 
     async def admit(self, intents: list[Intent], call: Callable[..., Intend | Carry] = Intend) -> Sequence[Version]:
         """Empty for a transaction that can take no place just now."""
-        return [one.version for one in await self._admit(intents, call)]
+        reply = await self._admit(intents, call)
+        return range(reply.first, reply.first + len(intents)) if reply.answer == "yes" else ()
 
-    async def _admit(self, intents: list[Intent], call: Callable[..., Intend | Carry] = Intend) -> Sequence[Numbered]:
+    async def _admit(self, intents: list[Intent], call: Callable[..., Intend | Carry] = Intend) -> Admitted:
         site, started = self._site, clock.now()
         decisive = bool(intents and (intents[0].deleted or intents[0].names))  # A failover would apply a stray copy.
         patience_s = _NO_SCRIBE_S
@@ -241,10 +242,8 @@ class Admission:
                     answer = "not_me" if isinstance(error, NotDelivered) else "unknown"
                     if isinstance(error, Restarting):
                         patience_s = _HOLD_S
-                if answer == "yes":
-                    return _numbered(reply, intents)
-                if answer == "unfit":
-                    return ()
+                if answer in ("yes", "unfit"):
+                    return reply
                 if answer == "unknown" and decisive:
                     raise OutcomeUnknown("The journal did not confirm the delete. A failover may still apply it.")
                 if answer == "elsewhere":

@@ -1,6 +1,8 @@
 """Keeps a name that hangs from holding up the S3 clients' other names. See `runtime/names.py`."""
 
+import math
 import socket
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from urllib.parse import urlsplit
@@ -10,22 +12,26 @@ from aiohttp.abc import AbstractResolver, ResolveResult
 from siteswitch.runtime.names import addresses_of, is_silent
 
 _MOST_WHILE_SILENT = 16
+_QUIET_S = 1.0
 
 
 class Ration:
     """For obstore, which looks a name up for each new connection, on 512 threads that all buckets share. While a name
-    hangs, only a few requests go to its endpoint. Those may still find a connection that is open."""
+    hangs and its endpoint answers nothing, only a few requests go there. Those may find a connection that is open."""
 
     def __init__(self, endpoint: str) -> None:
         self._host, self._taken = urlsplit(endpoint).hostname or "", 0
+        self._answered_at = -math.inf
 
     @contextmanager
     def turn(self) -> Iterator[None]:
-        if (silent := is_silent(self._host)) and self._taken >= _MOST_WHILE_SILENT:
+        silent = is_silent(self._host) and time.monotonic() - self._answered_at > _QUIET_S
+        if silent and self._taken >= _MOST_WHILE_SILENT:
             raise ConnectionError(f"no name server answers for {self._host}")
         self._taken += silent
         try:
             yield
+            self._answered_at = time.monotonic()
         finally:
             self._taken -= silent
 
