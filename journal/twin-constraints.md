@@ -10,7 +10,7 @@
 
 We built 3. Foreign keys and unique constraints get twins too, since a deferred trigger's statements are checked by them.
 
-`adopt` and the auditors at first raced to make the table, and the loser ended `needs_attention`. They now take turns.
+`adopt` and the auditors at first raced to make the table, and the loser ended `needs_attention`. They now take turns. And `REVOKE ALL ON ALL TABLES` stopped every commit that needed a twin. Such a commit now goes on without, and an auditor makes the table anew.
 
 **Cost.** A database that has a deferrable trigger gets an empty table in each schema with a deferrable constraint. A commit that may have queued such a trigger makes one insert for each of those schemas, in each round. We did not time it.
 

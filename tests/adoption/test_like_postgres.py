@@ -188,6 +188,25 @@ async def test_the_twins_of_constraints_come_and_go_with_them(app, connect):
     await app.until(lambda: become([], False))
 
 
+@pytest.mark.parametrize(
+    ("sale", "change"),
+    [
+        (20, "REVOKE ALL ON siteswitch_twins FROM PUBLIC"),
+        (22, "ALTER TABLE siteswitch_twins ENABLE ROW LEVEL SECURITY"),
+        (24, "ALTER TABLE siteswitch_twins OWNER TO shop"),
+        (26, "ALTER TABLE siteswitch_twins DISABLE TRIGGER USER"),
+    ],
+)
+async def test_what_is_done_to_every_table_stops_no_commit_and_is_mended(app, connect, sale, change):
+    [(before,)] = await app.rows(app.writer, "SELECT 'siteswitch_twins'::regclass::oid")
+    with connect() as client:
+        await app.sql(app.writer, change)
+        client.execute(f"INSERT INTO sales VALUES ({sale})")
+        await app.until(lambda: app.rows(app.writer, f"SELECT WHERE to_regclass('siteswitch_twins') <> {before}"))
+        client.execute(f"SET CONSTRAINTS soon DEFERRED; INSERT INTO sales VALUES ({sale + 1})")
+        assert value(client, f"SELECT seen FROM invoices WHERE id = {sale + 1}") == 70
+
+
 async def test_two_who_make_the_twins_at_once_do_not_collide(app, connect):
     async def keep(connection, wanted):
         with contextlib.suppress(asyncpg.LockNotAvailableError):  # `adopt` and the auditors try again after that.

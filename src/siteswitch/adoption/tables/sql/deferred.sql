@@ -61,7 +61,7 @@ BEGIN
             SELECT modes || coalesce(jsonb_object_agg(format('%I.%I', twins.nspname, conname), fired ? conname), '{}')
             INTO modes FROM pg_constraint WHERE conrelid = twins.oid;
             RAISE SQLSTATE 'SW003';  -- The rollback takes the row and the deferred twins away, and leaves the variables.
-        EXCEPTION WHEN SQLSTATE 'SW003' OR undefined_table THEN
+        EXCEPTION WHEN SQLSTATE 'SW003' OR undefined_table OR insufficient_privilege THEN  -- `keep_twins` mends those.
         END;
     END LOOP;
     PERFORM set_config('siteswitch.modes', modes::text, true);
@@ -73,6 +73,16 @@ DECLARE
     step text;
 BEGIN
     PERFORM pg_advisory_xact_lock(21335, -26);  -- `adopt` and each auditor call this, and would take the same steps.
+    FOR step IN  -- What an administrator does to all of a schema's tables reaches ours too, which is then made anew.
+        SELECT format('DROP TABLE %s', c.oid::regclass) FROM pg_class c
+        WHERE relname = 'siteswitch_twins' AND relkind = 'r' AND relnatts = 0 AND relpersistence <> 't'
+          AND pg_has_role(relowner, 'USAGE') AND has_schema_privilege(relnamespace, 'USAGE')
+          AND (c.oid NOT IN (SELECT relation FROM twin_tables) OR relrowsecurity OR NOT has_table_privilege('public', c.oid, 'INSERT')
+               OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgenabled IN ('D', 'R')))
+    LOOP
+        EXIT WHEN wanted AND is_half_restored();
+        EXECUTE step;
+    END LOOP;
     FOR step IN
         WITH own AS MATERIALIZED (
             SELECT connamespace AS home, conname, contype, condeferred FROM pg_constraint JOIN pg_namespace n ON n.oid = connamespace
