@@ -29,3 +29,7 @@ On 0.6.1 about one fresh seed in 200 failed, so 300 that pass do not show that t
 | 2027011066 | The checker did not excuse rows that went with the only whole database. | test_excuses.py |
 
 The last seven passed with only the simulator and its checker changed. Both excuses were too wide at first: one dropped every check of transactions, and the other counted a reboot from before the put. An independent check had them narrowed. 2027011066 ran again after that. For the four with puts in doubt, we only compared their logged faults with the narrower rule.
+
+## Seeds that failed in CI
+
+On c564f88d, seed 239 with `--carry all --repair` showed [two faults of the rejoin](bugs/rival-misses-collected-writes.md). Both are fixed, and the seed then passed.

@@ -217,6 +217,8 @@ async def test_wagtail_loses_nothing_in_a_switch_a_failover_and_a_rejoin(app, dj
 
     await saves(8 * EDITORS)
     for _ in range(3):
+        async with aiohttp.request("GET", f"{django_site.url(app.standby)}/readable"):  # As a load balancer would.
+            pass
         await asyncio.to_thread(app.switch)
         await saves(EDITORS)
     assert await check("east", "west") == []

@@ -30,7 +30,8 @@ def joined(ways: Iterable[WaysIn]) -> WaysIn:
 
 def untried(site: str, own: WaysIn, writer: str, theirs: WaysIn) -> Iterator[Problem]:
     for front in sorted(theirs.fronts - own.fronts):
-        yield Problem(f"{site} guards", f"No {front} is running, though {writer} has one.", "Start it.", "blocker")
+        fix = "Start it, and have the load balancer probe it."
+        yield Problem(f"{site} guards", f"No {front} is running, though {writer} has one.", fix, "blocker")
     for role in sorted(theirs.in_use - own.proven):
         why = f"The role {role} uses {writer}'s gateway, and has not logged in through {site}'s in the last hour."
         yield Problem(f"{site} guards", why, "Log in there once as the application would, as with psql.", "blocker")
