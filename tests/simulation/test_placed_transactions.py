@@ -203,9 +203,8 @@ def rival_s_transactions_kept(patch):
 
 
 def transactions_handed_over_late(patch):
-    rows_of = rivals._rows_of_transactions
-    patch(rivals, "_rows_of_transactions", lambda _: [])
-    patch(rejoin, "hand_over_voided", lambda site, state: rivals._hand_over(site, state, rows_of))
+    patch(rejoin, "hand_over_voided", rivals._hand_over_transactions)
+    patch(rivals, "_hand_over_transactions", lambda *_: asyncio.sleep(0))
 
 
 def voided_places_not_recalled(patch):
