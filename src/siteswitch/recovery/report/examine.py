@@ -94,13 +94,16 @@ async def _restore_listed(site: Site, keys: set[Key]) -> None:
 
 async def _flaws_of_lost(bodies: Bodies, intents: Iterable[Intent]) -> dict[Version, Flaw]:
     """A lost write is listed whatever became of its body, which only adds a store to its line. A stall loses thousands
-    in a row, so if a sample shows no body from some version on, the others from there on are not read."""
+    in a row, so if a sample shows only stray bodies from some version on, few others from there on are read."""
     ordered = sorted(intents, key=lambda intent: intent.version)
     stride = max(len(ordered) // _SAMPLE, 1)
     found = await flaws(bodies, sample := ordered[::stride])
-    doubtful = stride * max((n for n, one in enumerate(sample, 1) if found.get(one.version) != "absent"), default=0)
-    found |= await flaws(bodies, [intent for n, intent in enumerate(ordered[:doubtful]) if n % stride])
-    found.update((intent.version, "absent") for intent in ordered[doubtful:])
+    here = [found.get(one.version) != "absent" for one in sample]
+    # One that got through by itself says nothing of those before it.
+    stalled_from = max((n + 1 for n in range(len(here)) if all(here[max(n - 1, 0) : n + 1])), default=0)
+    others = [(n // stride, intent) for n, intent in enumerate(ordered) if n % stride]
+    found |= await flaws(bodies, [intent for run, intent in others if run < stalled_from or here[run]])
+    found.update((intent.version, "absent") for run, intent in others if run >= stalled_from and not here[run])
     return found
 
 
