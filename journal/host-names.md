@@ -24,4 +24,4 @@ We built only the last. It also keeps a name's last addresses for as long as a l
 | Cassandra | Its driver is given addresses, as before. |
 | PostgreSQL | asyncpg is given a stand-in for the loop while it connects. Giving it the address would break `sslmode=verify-full`. It finds its own tasks by their loop, so it gets the real one back. |
 | Adopted buckets | aiohttp takes a resolver. |
-| Other calls to S3 | obstore looks names up itself, on threads of its own, and keeps no address. We guessed that its 512 would do. With 256 calls going to a name that hangs, a call to the local bucket took up to 6.6 s, and two failed. So while a name has been silent for a second, its endpoint gets only 16 requests at a time. The slowest local call then took 0.32 s, and none failed. An independent check then found that this also refused 936 of 2,480 puts to a site's own bucket, whose look-ups were only slow. So an endpoint that has answered within a second is not rationed. |
+| Other calls to S3 | obstore looks names up itself, on threads of its own, and keeps no address. We guessed that its 512 would do. With 256 calls going to a name that hangs, a call to the local bucket took up to 6.6 s, and two failed. So while a name has been silent for a second, its endpoint gets only 16 requests at a time. The slowest local call then took 0.32 s, and none failed. An independent check then found that this also refused 936 of 2,480 puts to a site's own bucket, whose look-ups were only slow. So an endpoint that has answered within a second is not rationed. That still refused 48 of 200 puts that came in bursts, so the others now wait their turn, and none is refused. |

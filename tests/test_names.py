@@ -90,18 +90,20 @@ async def test_a_node_is_reached_by_name_while_a_lost_sites_name_hangs(servers, 
 
 async def test_only_a_few_requests_go_to_a_bucket_whose_name_hangs(servers):
     """Its library would take a thread for each, and leave none for the other site's bucket."""
-    sent, bucket = [], S3Bodies(BLOBS)
+    sent, bucket, answering = [], S3Bodies(BLOBS), asyncio.Event()
 
     async def send(store):
         sent.append(store)
-        await asyncio.sleep(0)
+        await answering.wait()
 
     async with asyncio.timeout(PATIENCE_S):
         while not names.is_silent(LOST):
             await asyncio.sleep(0.05)
-    ends = await asyncio.gather(*(bucket._nodes.call(send) for _ in range(300)), return_exceptions=True)
+    ends = asyncio.gather(*(bucket._nodes.call(send) for _ in range(300)))
+    await asyncio.sleep(0.1)
     assert len(sent) == 16
-    assert {str(end) for end in ends if end} == {f"bucket b: no name server answers for {LOST}"}
+    answering.set()
+    assert await ends == [None] * 300
     servers.silent, servers.records[LOST] = set(), "127.0.0.1"
     servers.ended.set()
     async with asyncio.timeout(PATIENCE_S):
@@ -116,7 +118,8 @@ async def test_a_bucket_that_answers_is_not_rationed_though_its_name_hangs(serve
         while not names.is_silent(LOST):
             await asyncio.sleep(0.05)
     await bucket._nodes.call(lambda _: asyncio.sleep(0))
-    assert await asyncio.gather(*(bucket._nodes.call(lambda _: asyncio.sleep(0)) for _ in range(300))) == [None] * 300
+    all_sent = asyncio.Barrier(300)
+    assert len(await asyncio.gather(*(bucket._nodes.call(lambda _: all_sent.wait()) for _ in range(300)))) == 300
 
 
 async def test_a_name_keeps_its_address_while_its_server_is_silent(servers):

@@ -70,9 +70,9 @@ class Endpoints(Generic[Client]):
         store: str,
         clients: Iterable[Client],
         errors: tuple[type[Exception], ...],
-        turn: Callable[[Client], contextlib.AbstractContextManager[object]] = contextlib.nullcontext,
+        turn: Callable[[Client], contextlib.AbstractAsyncContextManager[object]] = contextlib.nullcontext,
     ) -> None:
-        """Each request runs in a `turn` of its node's, which may refuse it with one of the `errors`."""
+        """Each request runs in a `turn` of its node's, for which it may wait."""
         self._store, self._turn = store, turn
         shuffled = random.sample(listed := list(clients), len(listed))
         self._nodes = [_Node(client, number // _GROUP) for number, client in enumerate(shuffled)]
@@ -108,7 +108,7 @@ class Endpoints(Generic[Client]):
             raise failed(self._store, error) from error
 
     async def _ask(self, node: _Node[Client], request: Callable[[Client], Awaitable[Answer]]) -> Answer:
-        with self._turn(node.client):
+        async with self._turn(node.client):
             return await request(node.client)
 
     async def _race(

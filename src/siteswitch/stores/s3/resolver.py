@@ -1,10 +1,11 @@
 """Keeps a name that hangs from holding up the S3 clients' other names. See `runtime/names.py`."""
 
+import asyncio
 import math
 import socket
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, nullcontext
 from urllib.parse import urlsplit
 
 from aiohttp.abc import AbstractResolver, ResolveResult
@@ -20,20 +21,16 @@ class Ration:
     hangs and its endpoint answers nothing, only a few requests go there. Those may find a connection that is open."""
 
     def __init__(self, endpoint: str) -> None:
-        self._host, self._taken = urlsplit(endpoint).hostname or "", 0
-        self._answered_at = -math.inf
+        self._host, self._answered_at = urlsplit(endpoint).hostname or "", -math.inf
+        self._few = asyncio.Semaphore(_MOST_WHILE_SILENT)
 
-    @contextmanager
-    def turn(self) -> Iterator[None]:
+    @asynccontextmanager
+    async def turn(self) -> AsyncIterator[None]:
+        """A request waits here, within its own deadline, since a name that is only slow must refuse nothing."""
         silent = is_silent(self._host) and time.monotonic() - self._answered_at > _QUIET_S
-        if silent and self._taken >= _MOST_WHILE_SILENT:
-            raise ConnectionError(f"no name server answers for {self._host}")
-        self._taken += silent
-        try:
+        async with self._few if silent else nullcontext():
             yield
-            self._answered_at = time.monotonic()
-        finally:
-            self._taken -= silent
+        self._answered_at = time.monotonic()
 
 
 class Resolver(AbstractResolver):
