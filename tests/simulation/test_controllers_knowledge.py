@@ -72,7 +72,8 @@ async def give_up_a_listed_file(world, clients, faults, operator):
         await asyncio.sleep(1)
         disaster.enter_context(faults.stopped("east"))
         await operator.order(Failover("west"))
-        assert "a listed file of up to 2 other keys" in (await operator.order(Reconcile("east", dry_run=True))).reason
+        rehearsed = await operator.order(Reconcile("east", dry_run=True))
+        assert "Up to 2 keys" in rehearsed.reason and ": 2 for want of the body or a listed file." in rehearsed.reason
         assert "1 key as given up for good" in (await operator.order(Reconcile("east"))).reason
     failover, counts = await world.ask("west-controller-0", desk.report(None), 10)
     assert summary(views.Operation.of(failover), counts, "")[1:] == [

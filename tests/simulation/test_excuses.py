@@ -140,18 +140,24 @@ def test_a_page_may_list_a_lost_file_only_once_that_is_written_off_and_absent(of
 
 
 async def abandon_a_put_before_a_restore_is_noticed(world, clients, faults, operator):
-    faults.loses_data, east = True, world.storage.sites["east"]
+    async def not_noticing(label):
+        if label == "rows.record":
+            await abandoned.wait()
+
+    faults.loses_data, east, abandoned = True, world.storage.sites["east"], asyncio.Event()
     rows = east.shard(FILE)
     await write(clients)
     await asyncio.sleep(2)
     backup = copy.deepcopy(rows.tables)
     await write(clients)
+    world.storage.weather.hold = not_noticing
     rows.restore(backup)
     await asyncio.sleep(0.001)
     known = len(world.storage.committed)
     other = asyncio.create_task(write(clients, next(key for key in PAGES if east.shard(key) is not rows)))
     await until(lambda: len(world.storage.committed) > known)
     await abandon_a_put(world, clients, faults)
+    abandoned.set()
     await other
     for _ in range(8):
         await clients.write(clients.new_put(FILE), "east")
