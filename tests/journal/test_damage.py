@@ -6,6 +6,7 @@ import random
 import sqlite3
 import subprocess
 import sys
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
@@ -113,6 +114,16 @@ def test_a_journal_with_the_receipts_of_0_5_0_opens_whole(tmp_path, releases):
     facts, entries = held(path)
     assert b"receipts" in path.read_bytes()
     assert (facts, len(entries)) == (Facts(promised=7, amnesiac=False), 11_995)
+
+
+def test_a_journal_of_0_6_1_opens_whole_and_is_then_refused_by_that_release(tmp_path, releases):
+    """Its failover would leave out the open transactions that today's keepers hold as decided."""
+    path, run = tmp_path / "journal", partial(subprocess.run, env=releases("0.6.1"), capture_output=True, text=True)
+    run([sys.executable, "-c", RELEASED_KEEPER, path], check=True)
+    facts, entries = before = held(path)
+    assert (facts, len(entries)) == (Facts(promised=7, amnesiac=False), 11_995)
+    assert "has format 3; this siteswitch reads 2" in run([sys.executable, "-c", RELEASED_KEEPER, path]).stderr
+    assert held(path) == before
 
 
 async def test_a_mended_keeper_admits_that_it_has_lost_its_voided_entries(tmp_path):
