@@ -30,7 +30,7 @@ END $$;
 
 -- The functions behind a table's checks, indexes and generated columns may use the application's own unqualified names.
 -- Its sessions' path is not known here, so this has every schema of the table's owner, after the likeliest ones.
-CREATE FUNCTION search_path_of(of regclass) RETURNS text LANGUAGE plpgsql STABLE AS $$
+CREATE FUNCTION likely_path_of(of regclass) RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN (
         SELECT concat_ws(', ',
@@ -44,6 +44,24 @@ BEGIN
              WHERE nspowner = relowner AND nspname !~ '^(pg_|information_schema$|siteswitch($|_))'),
             'pg_temp')
         FROM pg_class WHERE oid = of);
+END $$;
+
+-- The harness's own statements run under that path too, as the table's owner, and an exact overload wins over PostgreSQL's
+-- function or operator. So a schema is left out in which a role that lacks the owner's rights has made one.
+CREATE FUNCTION search_path_of(of regclass) RETURNS text LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    owner oid := (SELECT relowner FROM pg_class WHERE oid = of);
+    builtin oid := 'pg_catalog'::regnamespace;
+    shadowing oid[] := ARRAY(
+        SELECT pronamespace FROM pg_proc p WHERE oid >= 16384 AND NOT pg_has_role(proowner, owner, 'MEMBER')
+          AND EXISTS (SELECT FROM pg_proc WHERE proname = p.proname AND pronamespace = builtin OFFSET 0)
+        UNION ALL
+        SELECT oprnamespace FROM pg_operator o WHERE oid >= 16384 AND NOT pg_has_role(oprowner, owner, 'MEMBER')
+          AND EXISTS (SELECT FROM pg_operator WHERE oprname = o.oprname AND oprnamespace = builtin OFFSET 0));
+BEGIN
+    RETURN (SELECT string_agg(part[1], ',' ORDER BY n)
+            FROM regexp_matches(likely_path_of(of), '(?:"[^"]*"|[^,"])+', 'g') WITH ORDINALITY p (part, n)
+            WHERE (to_regnamespace(part[1])::oid = ANY (shadowing)) IS NOT TRUE);
 END $$;
 
 -- Runs a statement once for each set of settings. `carried` has the rows' images, and then their settings.
@@ -115,7 +133,7 @@ BEGIN
         WHERE relation = of;
         IF part.mixed THEN  -- The table's name has to become a text, and its row type has the same one.
             PERFORM run_on(
-                ARRAY[of], ARRAY['SELECT * FROM siteswitch_tables.under_settings(concat(''MERGE INTO '', pg_typeof(NULL::',
+                ARRAY[of], ARRAY['SELECT * FROM siteswitch_tables.under_settings(pg_catalog.concat(''MERGE INTO '', pg_catalog.pg_typeof(NULL::',
                                  format('), %L), $1, $2)', merging)],
                 part.names, part.images || part.settings, '{}', runs_code => true);
         ELSE
