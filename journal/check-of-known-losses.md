@@ -1,6 +1,6 @@
 # Trying to break the fixes of the known losses
 
-Somebody who wrote none of the fixes read each for sequences that break a promise, and tried those on labs of the unchanged programs. The machine was shared, at load averages of 30 to 60, so no time here is a measurement. [Another page](check-of-what-is-not-promised.md) judges the issues that were not fixed.
+Somebody who wrote none of the fixes read each for sequences that break a promise, and tried those on labs of the unchanged programs. The machine was shared, at load averages of 30 to 100, so no time here is a measurement. [Another page](check-of-what-is-not-promised.md) judges the issues that were not fixed.
 
 ## The record of the redesigned commit
 
@@ -21,14 +21,15 @@ Each client recorded what it sent and got back. The record was then held to thes
 | Small | 6: three forced failovers, two killed backends, added columns | 2,204 | 29, 14 | 5,630 |
 | No witness | 6: three failovers, a switch, a crash, ended backends | 2,073 | 44, 26 | 9,591 |
 | Small, as merged | 5, ending in a forced failover to a site that had been cut off | 1,840 | 54, 21 | 6,498 |
+| Small, at 5ecfd9e8 | 7: two failovers, a switch, a crash, a restore, a scribe, ended backends | 1,017 | 60, 11 | 4,876 |
 
-The first five ran on drafts of 8896b8fd, and broke no rule. The sixth broke the third rule, as `--accept-missed-deletes` allows. The old site's reads during the cut showed commits that became conflicts, and the new site showed deleted rows for 17 s, until the rejoin had applied the deletes. Nothing refused was applied. One more run on `ha` stopped after its first fault, on a mistake in the script.
+The first five ran on drafts of 8896b8fd. They and the last broke no rule. The sixth broke the third rule, as `--accept-missed-deletes` allows. The old site's reads during the cut showed commits that became conflicts, and the new site showed deleted rows for 17 s, until the rejoin had applied the deletes. Nothing refused was applied. Two more runs stopped early, on mistakes in the script.
 
-The first run tested little of the new rule, since few transactions had their places when a fault came. The long round trip is what raised that. The load was light throughout, at about 15 commits a second.
+The first run tested little of the new rule, since few transactions had their places when a fault came. The long round trip is what raised that. The load was light throughout, at 10 to 20 commits a second.
 
 ## What broke
 
-Each had a control that held.
+Each but the last had a control that held, and each was tried again after its fix.
 
 | Find | Now |
 | --- | --- |
@@ -52,11 +53,12 @@ One more came from reading alone, and was mended: a large transaction took an un
 
 - Transactions at REPEATABLE READ whose snapshot was older than `adopt`, or than one of five kinds of `ALTER TABLE`, got 40001 or changed no row.
 - 79 ways to use a cursor in Django's autocommit stored the same rows as under the plain backend, except those that reach psycopg's connection past Django.
+- A lab of 0.6.1 was killed amid commits, and this release started on its data, once in place and once through a failover. Each time it kept the 40 or so acknowledged transactions, and the few unanswered commits whole. We did not check that those were still open in the journal.
 - A failover between two sites' swaps of columns served nothing, and named the way out.
 
 ## Changed tests
 
-Each change to an existing test, checker or the simulator was read, up to 06ce1190. These were weaker:
+The changes to existing tests, checkers and the simulator were read, the longest only in part, up to 8e2e33e5. These were weaker:
 
 | Change | Now |
 | --- | --- |
@@ -70,7 +72,7 @@ Each change to an existing test, checker or the simulator was read, up to 06ce11
 
 ## Not tried
 
-- A real journal of 0.6.1 with open transactions. Only the simulator and a patched lab test cover it.
 - The record at a high rate, through a pooler, over TLS, with asyncpg, or with files beside the rows.
 - Restores that lose a rule, code that races a plan, twin constraints, the fence of the application's cache, bars and dates, and old data. Those fixes were only read.
+- The fixes of host names, waiting writes, parcels, switches and the console. This check only read some of them.
 - A composite type whose attributes trade names.
