@@ -6,7 +6,7 @@
 
 **Cause.** The harness runs its statements under the application's search path, for the sake of the owner's functions. An exact overload there wins over PostgreSQL's own function or operator.
 
-**Fix.** The path leaves out each schema in which a role that lacks the owner's rights has overloaded one of PostgreSQL's names. Qualifying each name would have missed the operators.
+**Fix.** The path leaves out each schema in which a role that lacks the owner's rights has overloaded one of PostgreSQL's names. A snapshot of `REPEATABLE READ` hides a newer overload, so at that level the path also leaves out wherever the committing role may create. Qualifying each name would have missed the operators.
 
 **What is left.** An overload that commits between that look and the statement's parsing is not seen. Nor is one of a name that only the owner's functions use, which runs in the owner's own sessions too.
 

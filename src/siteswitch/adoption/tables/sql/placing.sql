@@ -57,7 +57,12 @@ DECLARE
           AND EXISTS (SELECT FROM pg_proc WHERE proname = p.proname AND pronamespace = builtin OFFSET 0)
         UNION ALL
         SELECT oprnamespace FROM pg_operator o WHERE oid >= 16384 AND NOT pg_has_role(oprowner, owner, 'MEMBER')
-          AND EXISTS (SELECT FROM pg_operator WHERE oprname = o.oprname AND oprnamespace = builtin OFFSET 0));
+          AND EXISTS (SELECT FROM pg_operator WHERE oprname = o.oprname AND oprnamespace = builtin OFFSET 0)
+        UNION ALL  -- An older snapshot would hide what this session's role has made since, which the parser sees.
+        SELECT oid FROM pg_namespace WHERE current_setting('transaction_isolation') <> 'read committed'
+          AND NOT pg_has_role(session_user, owner, 'MEMBER') AND EXISTS (
+              SELECT FROM pg_roles r WHERE pg_has_role(session_user, r.oid, 'MEMBER')
+              AND has_schema_privilege(r.oid, pg_namespace.oid, 'CREATE')));
 BEGIN
     RETURN (SELECT string_agg(part[1], ',' ORDER BY n)
             FROM regexp_matches(likely_path_of(of), '(?:"[^"]*"|[^,"])+', 'g') WITH ORDINALITY p (part, n)
