@@ -12,6 +12,7 @@ from siteswitch import config
 from siteswitch.cli.check import check
 from siteswitch.cli.outcome import Failure
 from siteswitch.site import wiring
+from siteswitch.stores.postgres.database import Database
 
 TEMPLATE = files("siteswitch.cli").joinpath("template.toml").read_text()
 
@@ -167,6 +168,12 @@ def test_a_secret_in_a_url_is_refused_and_not_quoted(tmp_path, old, new):
 
 def test_a_user_s_name_may_have_an_at_sign():
     config.RowsConfig(primary="postgresql://db1:5432,[::1]:5432/app?user=ann@corp", password=config.Secret(""))
+
+
+def test_a_list_of_hosts_may_have_ipv6_addresses():
+    database = Database("postgresql://ann@[::1]:5432,db2,[::2]/app?sslmode=require", config.Secret(""), "public")
+    assert database.name == "PostgreSQL at [::1]:5432,db2,[::2]/app"
+    assert database.urls == [f"postgresql://ann@{host}/app?sslmode=require" for host in ("[::1]:5432", "db2", "[::2]")]
 
 
 def test_the_order_in_which_a_file_lists_its_nodes_means_nothing():

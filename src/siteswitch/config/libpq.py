@@ -5,7 +5,7 @@ ever ignored.
 """
 
 import re
-from urllib.parse import parse_qsl, unquote, urlsplit
+from urllib.parse import parse_qsl, unquote
 
 _ANY = ".*"
 _FOR_THE_DRIVER = dict.fromkeys(
@@ -43,7 +43,13 @@ _ALLOWED = _FOR_THE_DRIVER | _FOR_THE_SOCKET | _DROPPED
 
 
 def options_of(url: str) -> list[tuple[str, str]]:
-    return parse_qsl(urlsplit(url).query)
+    return parse_qsl(url.partition("?")[2])
+
+
+def around_hosts(url: str) -> tuple[str, str, str]:
+    """What precedes its list of hosts, that list, and the rest. `urlsplit` refuses a list that has an IPv6 address."""
+    [parts] = re.findall(r"(?s)\A(\w+://(?:[^/?]*@)?|)([^/?]*)(.*)", url)
+    return parts[0], parts[1], parts[2]
 
 
 def unsupported(url: str) -> list[str]:
