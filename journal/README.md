@@ -4,8 +4,8 @@ Each page records one problem: how we knew of it, the options and their numbers,
 Pages speak of the code as it was then, and the [manual](../README.md#manual) of how it is now. The
 [glossary](../docs/concepts.md#glossary) has the terms. The folders hold the scripts and patches behind the figures.
 
-To see why the system has its shape, read the first four. [bugs/](bugs/) has one page for each bug that the checks since 0.4.0 found: who found it,
-how it showed, its cause, the fix, its cost and its test. Those checks numbered theirs K1 to K217, the console's C1 to C12, and failed runs L1 to L6.
+To see why the system has its shape, read the first four. [bugs/](bugs/README.md) has one page for each bug that the checks since 0.4.0 found: who found it,
+how it showed, its cause, the fix, its cost and its test. Those checks numbered theirs K1 to K245, the console's C1 to C12, and failed runs L1 to L6.
 [unfinished/](unfinished/README.md) says what the latest fixes leave. The checks under Evidence found later faults, which have no number.
 
 ## The protocol
@@ -26,7 +26,12 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [acknowledging-later](acknowledging-later.md) | A put is acknowledged only once its outcome is safe. |
 | [acknowledgements](acknowledgements.md) | What an answer may claim has one home, which every way in calls. |
 | [leads-on-adopted-tables](leads-on-adopted-tables.md) | Three reports that needed no change. |
-| [safe-reads](safe-reads.md) | A read of adopted rows waits, after its query, until the commits that it can have seen are safe. |
+| [safe-intents](safe-intents.md) | A transaction's safe intent is its decision, so whatever a database shows is safe. |
+| [safe-reads](safe-reads.md) | Replaced by safe intents: a read of adopted rows waited, after its query, until the commits that it can have seen were safe. |
+| [one-authority](one-authority.md) | A refused resend bars its other tries, and the scribe dates each file. |
+| [fenced-calls](fenced-calls.md) | Each call that changes the other site's rows names its epoch. |
+| [old-data](old-data.md) | What earlier releases left unmarked is doubted. |
+| [host-names](host-names.md) | Each host name is looked up apart, so a lost site's names hold up no other. |
 | [leads-on-deletes](leads-on-deletes.md) | What became of the recorded leads on deletes and takeovers. |
 | [missed-transactions](missed-transactions.md) | A missed transaction is replayed whole or kept whole, and what it deleted is withheld. |
 | [basis](basis.md) | Every write has a basis, and the database refuses whatever crosses a later write. |
@@ -114,6 +119,11 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [failover-in-a-migration](failover-in-a-migration.md) | A failover puts a migrated table right if its rows can be known, and withholds it if not. |
 | [s3-calls-at-one-instant](s3-calls-at-one-instant.md) | Copies, completions, aborts and their resends |
 | [changes-that-run-twice](changes-that-run-twice.md) | Schema changes that run at both sites |
+| [definitions](definitions.md) | Code, rules and the meaning of each column are watched in the transaction that defines them. |
+| [what-writes](what-writes.md) | PostgreSQL says what a statement wrote and locked, and nothing is guessed from its text. |
+| [twin-constraints](twin-constraints.md) | A twin shows each constraint's mode. |
+| [cache-fences-itself](cache-fences-itself.md) | A restarted cache refuses the application until it has been emptied. |
+| [ways-in](ways-in.md) | A switch needs the application's own way in to have been tried. |
 | [actors](actors.md) | Saying whose work was lost |
 | [rehearsals](rehearsals.md) | A switch without its fence |
 | [jobs](jobs.md) | A job at the writer alone |
@@ -191,6 +201,18 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [changed-tests-of-0.6.0](changed-tests-of-0.6.0.md) | Which changed tests are as strict, and which are not |
 | [changed-tests-of-0.6.1](changed-tests-of-0.6.1.md) | The same for 0.6.1 |
 | [steady-ci](steady-ci.md) | Two pools of tests, on separate cores |
+| [reserved-cores](reserved-cores.md) | Each lab waits for its cores, and prepared disks would gain nothing. |
+| [layout](layout.md) | Which package each job has |
+| [changed-tests-of-0.7.0](changed-tests-of-0.7.0.md) | Which tests changed for 0.7.0, and which are weaker |
+| [long-checks-of-0.6.1](long-checks-of-0.6.1.md), [long-checks-of-0.7.0](long-checks-of-0.7.0.md) | The fresh seeds and long runs of those releases |
+| [check-of-what-is-not-promised](check-of-what-is-not-promised.md) | Which known issues are no bugs |
+| [check-of-known-losses](check-of-known-losses.md) | An independent check of the redesigned commit, and of the fixes to adopted tables |
+| [check-of-keys-and-moves](check-of-keys-and-moves.md) | An independent check of 0.7.0's fixes to keys and moves |
+| [check-of-rights](check-of-rights.md) | An independent check of roles' rights in 0.7.0 |
+| [check-of-gateways](check-of-gateways.md), [check-of-table-fixes](check-of-table-fixes.md) | Independent checks of the gateways, adopted buckets and tables |
+| [check-of-links-and-own-connections](check-of-links-and-own-connections.md) | An independent check of lost links, resends and a program's own connections |
+| [check-of-operator-tools](check-of-operator-tools.md), [check-of-the-runbook](check-of-the-runbook.md) | Independent checks of the operator's tools and the runbook |
+| [check-of-the-record](check-of-the-record.md) | A recorded check of the core |
 | [check-of-carried-puts](check-of-carried-puts.md) | An independent check of carried puts |
 | [check-of-lost-keys](check-of-lost-keys.md) | An independent check of lost keys and missed deletes |
 | [check-of-tables](check-of-tables.md) | An independent check of adopted tables, migrations and restores |
