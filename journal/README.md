@@ -171,10 +171,10 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | Page | What it decided |
 | --- | --- |
 | [checker](checker.md) | The promises are judged from what clients saw. |
-| [independent-check](independent-check.md) | A second checker, written without the source, covers the first one's blind spots. |
-| [independent-check-adoption](independent-check-adoption.md) | Adopted tables, buckets and schema changes, checked from the manual alone. |
+| [independent-check](checks/independent-check.md) | A second checker, written without the source, covers the first one's blind spots. |
+| [independent-check-adoption](checks/independent-check-adoption.md) | Adopted tables, buckets and schema changes, checked from the manual alone. |
 | [strict-checks](strict-checks.md) | The judge and the simulator excuse only what must stop a site, and what that then showed |
-| [eased-checks-of-0.6.0](eased-checks-of-0.6.0.md) | Which eased checks were put back, and which were not |
+| [eased-checks-of-0.6.0](checks/eased-checks-of-0.6.0.md) | Which eased checks were put back, and which were not |
 | [loads](loads.md) | Loads with real sizes and lags, whose every answer is still checked |
 | [drill-runs](drill-runs.md) | Every run of the long drills on the rewritten recovery, and the cause of each failure |
 | [simulator](simulator.md) | The simulator replaces the event loop, and not the code. |
@@ -185,40 +185,40 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [real-machines](real-machines.md) | What only separate machines and real power cuts showed |
 | [races](races.md) | The kinds of race that make a test fail now and then, and how to make them show |
 | [four-epochs](four-epochs.md) | The model with four epochs and a site that goes on alone |
-| [check-of-safe-outcomes](check-of-safe-outcomes.md) | An independent check of outcomes and elections |
-| [check-of-the-basis](check-of-the-basis.md) | An independent check of the repair |
+| [safe-outcomes](checks/safe-outcomes.md) | An independent check of outcomes and elections |
+| [the-basis](checks/the-basis.md) | An independent check of the repair |
 | [bursts](bursts.md) | Disasters that meet bursts of resends |
-| [check-of-0.6.0](check-of-0.6.0.md) | The last independent check of the promises |
-| [check-of-operations](check-of-operations.md) | An independent check of restores, hooks and the upgrade to 0.6.1 |
-| [check-of-six-fixes-and-spares](check-of-six-fixes-and-spares.md) | An independent check of the core, of six fixes, and of sites with spares |
-| [check-of-access](check-of-access.md) | An independent check of roles and adopted tables |
-| [check-of-core](check-of-core.md) | An independent check of 0.6.1's core, from clients' records |
-| [check-of-clients](check-of-clients.md) | An independent check of the fixes to deletes |
-| [check-of-django](check-of-django.md) | An independent check of the Django package |
-| [check-of-s3](check-of-s3.md) | An independent check of the fixes to the S3 gateway and adopted buckets |
-| [check-as-a-user](check-as-a-user.md) | An independent check as a new user and an operator |
-| [long-checks](long-checks.md) | How far the drills and the earlier bugs' scripts got |
-| [changed-tests-of-0.6.0](changed-tests-of-0.6.0.md) | Which changed tests are as strict, and which are not |
-| [changed-tests-of-0.6.1](changed-tests-of-0.6.1.md) | The same for 0.6.1 |
+| [0.6.0](checks/0.6.0.md) | The last independent check of the promises |
+| [operations](checks/operations.md) | An independent check of restores, hooks and the upgrade to 0.6.1 |
+| [six-fixes-and-spares](checks/six-fixes-and-spares.md) | An independent check of the core, of six fixes, and of sites with spares |
+| [access](checks/access.md) | An independent check of roles and adopted tables |
+| [core](checks/core.md) | An independent check of 0.6.1's core, from clients' records |
+| [clients](checks/clients.md) | An independent check of the fixes to deletes |
+| [django](checks/django.md) | An independent check of the Django package |
+| [s3](checks/s3.md) | An independent check of the fixes to the S3 gateway and adopted buckets |
+| [as-a-user](checks/as-a-user.md) | An independent check as a new user and an operator |
+| [long-checks](checks/long-checks.md) | How far the drills and the earlier bugs' scripts got |
+| [changed-tests-of-0.6.0](checks/changed-tests-of-0.6.0.md) | Which changed tests are as strict, and which are not |
+| [changed-tests-of-0.6.1](checks/changed-tests-of-0.6.1.md) | The same for 0.6.1 |
 | [steady-ci](steady-ci.md) | Two pools of tests, on separate cores |
 | [reserved-cores](reserved-cores.md) | Each lab waits for its cores, and prepared disks would gain nothing. |
 | [layout](layout.md) | Which package each job has |
-| [changed-tests-of-0.7.0](changed-tests-of-0.7.0.md) | Which tests changed for 0.7.0, and which are weaker |
-| [long-checks-of-0.6.1](long-checks-of-0.6.1.md), [long-checks-of-0.7.0](long-checks-of-0.7.0.md) | The fresh seeds and long runs of those releases |
-| [check-of-what-is-not-promised](check-of-what-is-not-promised.md) | Which known issues are no bugs |
-| [check-of-known-losses](check-of-known-losses.md) | An independent check of the redesigned commit, and of the fixes to adopted tables |
-| [check-of-keys-and-moves](check-of-keys-and-moves.md) | An independent check of 0.7.0's fixes to keys and moves |
-| [check-of-rights](check-of-rights.md) | An independent check of roles' rights in 0.7.0 |
-| [check-of-gateways](check-of-gateways.md), [check-of-table-fixes](check-of-table-fixes.md) | Independent checks of the gateways, adopted buckets and tables |
-| [check-of-links-and-own-connections](check-of-links-and-own-connections.md) | An independent check of lost links, resends and a program's own connections |
-| [check-of-operator-tools](check-of-operator-tools.md), [check-of-the-runbook](check-of-the-runbook.md) | Independent checks of the operator's tools and the runbook |
-| [check-of-the-record](check-of-the-record.md) | A recorded check of the core |
-| [check-of-carried-puts](check-of-carried-puts.md) | An independent check of carried puts |
-| [check-of-lost-keys](check-of-lost-keys.md) | An independent check of lost keys and missed deletes |
-| [check-of-tables](check-of-tables.md) | An independent check of adopted tables, migrations and restores |
-| [check-of-safe-reads](check-of-safe-reads.md) | An independent check of safe reads and missed transactions |
-| [check-of-takeovers-and-balancers](check-of-takeovers-and-balancers.md) | An independent check of clients under takeovers, and behind balancers |
-| [check-of-the-last-changes](check-of-the-last-changes.md) | An independent check of nine late changes, and the recorded check again |
+| [changed-tests-of-0.7.0](checks/changed-tests-of-0.7.0.md) | Which tests changed for 0.7.0, and which are weaker |
+| [long-checks-of-0.6.1](checks/long-checks-of-0.6.1.md), [long-checks-of-0.7.0](checks/long-checks-of-0.7.0.md) | The fresh seeds and long runs of those releases |
+| [what-is-not-promised](checks/what-is-not-promised.md) | Which known issues are no bugs |
+| [known-losses](checks/known-losses.md) | An independent check of the redesigned commit, and of the fixes to adopted tables |
+| [keys-and-moves](checks/keys-and-moves.md) | An independent check of 0.7.0's fixes to keys and moves |
+| [rights](checks/rights.md) | An independent check of roles' rights in 0.7.0 |
+| [gateways](checks/gateways.md), [table-fixes](checks/table-fixes.md) | Independent checks of the gateways, adopted buckets and tables |
+| [links-and-own-connections](checks/links-and-own-connections.md) | An independent check of lost links, resends and a program's own connections |
+| [operator-tools](checks/operator-tools.md), [the-runbook](checks/the-runbook.md) | Independent checks of the operator's tools and the runbook |
+| [the-record](checks/the-record.md) | A recorded check of the core |
+| [carried-puts](checks/carried-puts.md) | An independent check of carried puts |
+| [lost-keys](checks/lost-keys.md) | An independent check of lost keys and missed deletes |
+| [tables](checks/tables.md) | An independent check of adopted tables, migrations and restores |
+| [safe-reads](checks/safe-reads.md) | An independent check of safe reads and missed transactions |
+| [takeovers-and-balancers](checks/takeovers-and-balancers.md) | An independent check of clients under takeovers, and behind balancers |
+| [the-last-changes](checks/the-last-changes.md) | An independent check of nine late changes, and the recorded check again |
 | [run-c](full-size/run-c.md) | The whole data and load |
 
 ## The lab

@@ -77,7 +77,7 @@ next one is verified. If that peer then takes over after all, the next one is lo
 old site answered "not found" for a key that the writer had. The rejoin now hands back the revision beneath each lost write. It does so only
 after a failover to a site that was no member, or one in doubt, since asking for 60,000 heads across the link would slow every other repair.
 
-A third way leads there, and [the independent check](independent-check.md#what-it-found) met it: the standby's rows are restored from a backup just before
+A third way leads there, and [the independent check](checks/independent-check.md#what-it-found) met it: the standby's rows are restored from a backup just before
 the failover. The old site had collected on marks that were true when published. In the simulator the rejoined site said "not found" while the
 writer served the older revision, until the replay. A promotion that finds its rows below what was published or required now asks for the same
 handing back. A key that is newer than the backup has no older revision, and is "not found" at both sites until it is replayed.
@@ -117,7 +117,7 @@ We considered a store call that takes a void back, which would spare the replay.
 
 ### Steering again, after the basis
 
-We steered seeds 5000 to 5109 through such orders at `fd13cf7`, by giving each the detour in [this patch](rival-detour.patch) 2 to 8 s into its storm. An earlier 45 had found [K15](bugs/k15-resend-overwrites-edit.md)
+We steered seeds 5000 to 5109 through such orders at `fd13cf7`, by giving each the detour in [this patch](variants/rival-detour.patch) 2 to 8 s into its storm. An earlier 45 had found [K15](bugs/k15-resend-overwrites-edit.md)
 and [the standby that was taken for restored](bugs/rewound-rival-looked-restored.md), which are both fixed. Two of the 110 fail, so the detour is still not in the simulator.
 
 - In 5034 a site writes alone, its database is restored, and its only keeper is then emptied. No copy or name of its puts is left anywhere. That is outside what the promises assume, and the fault menu should not draw it.

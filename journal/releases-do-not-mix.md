@@ -13,7 +13,7 @@ and a bucket that an old release gave back could serve deleted files. The write 
 
 **What stayed.** Whatever reads old data. A controller that was forgotten still reaches the databases, so the SQL that stops it from dropping stranded writes stayed too.
 
-**The cost.** [One run](upgrade-time.py) upgraded an idle `ha` lab with 20,000 pages from 0.5.0, at a load average of 33. It took 6.3 s from SIGTERM until a put, and a read at each web process, succeeded.
+**The cost.** [One run](figures/upgrade-time.py) upgraded an idle `ha` lab with 20,000 pages from 0.5.0, at a load average of 33. It took 6.3 s from SIGTERM until a put, and a read at each web process, succeeded.
 The migration indexes two hours of idempotency keys, of which that lab had none. At the peak rate there could be 14 million, and that has not been timed.
 
 **A wrong guess.** We expected an old process to answer only 503. At the standby it still redirects writes with 307, by the last state that it heard. That is a refusal too.

@@ -53,12 +53,13 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [An auditor that was catching up undid a later `adopt`](catching-up-undoes-adopt.md)
 - [A view that caught a database error got 201 for writes that were undone](caught-error-drops-unseen-writes.md)
 - [The S3 gateway ignored a request for a file's checksum](checksum-mode-is-ignored.md)
+- [A column that took another's name was served with the wrong values](columns-that-trade-names.md)
 - [A commit that raced `VACUUM FULL` got 42501](commits-across-a-vacuum.md)
 - [Composite types were compared by name alone](composite-types-were-not-compared.md)
 - [A copy onto itself undid a racing put or delete](copy-onto-itself.md)
 - [A corrected prefix counted as copied](corrected-prefix-counts-as-copied.md)
 - [K175: deferred triggers ran too early](deferred-triggers-run-early.md)
-- [Code that an owner adds while the harness plans a statement runs as the harness](definitions-that-race-a-plan.md)
+- [Code that an owner adds while the harness plans a statement ran as the harness](definitions-that-race-a-plan.md)
 - [A delete that followed a replacement's commit did nothing](delete-after-a-replacement-ignored.md)
 - [Deleting a lost file in a request did nothing](delete-of-lost-file-ignored.md)
 - [A lost Django file that was then deleted kept its name taken](deleted-lost-name-unusable.md)
@@ -83,6 +84,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [The cache served an old row that a reader had stored with `add`](eviction-spared-an-added-entry.md)
 - [An exempt view that raised left the file that it had saved](exempt-view-leaves-file.md)
 - [`exists` cancelled another request's delete](exists-cancels-a-delete.md)
+- [A switch left an extension's data behind, and said that nothing was lost](extension-data-left-behind.md)
 - [A failed request removed a file that another request's row named](failed-request-removes-shared-file.md)
 - [A migration's step that failed at the standby was passed over](failed-step-passed-over.md)
 - [A failover during the change of a primary key brought deleted rows back](failover-during-a-new-primary-key.md)
@@ -161,11 +163,14 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A named SET CONSTRAINTS did not hold for work that deferred triggers queued](named-constraints-forgotten.md)
 - [K168: no command named views, sequences and large objects that stay behind](nothing-names-what-stays-behind.md)
 - [K161: `adopt --observe` stopped every write on a hardened database](observe-refused-writes-on-a-hardened-database.md)
+- [`adopt --observe` was silent about writes that adoption would refuse](observing-missed-refusals.md)
 - [A job that only read a file deleted it](old-bookmark-deletes-reused-file.md)
+- [An old snapshot put a deleted row into Django's cache](old-snapshot-cached-a-deleted-row.md)
 - [Deletes did not cascade around the restore of an older dump](older-dump-loses-a-cascade.md)
 - [K180: a held cursor or a large commit stalled other clients](one-commit-stalls-the-others.md)
 - [K172: one XML value, or a check on local time, stopped every table at the standby](one-value-stopped-every-table.md)
 - [Two overlapping replacements left one's rows beside the other's bytes](overlapping-replacements.md)
+- [Another role's overload ran as a table's owner](overload-ran-as-the-owner.md)
 - [An application's own pool could read from a deposed primary](own-pool-reads-a-deposed-primary.md)
 - [K153: a table owner's code ran as the harness](owners-code-ran-as-the-harness.md)
 - [A completion had no `Location`, and `partNumber` was refused](parts-had-no-location.md)
@@ -182,6 +187,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A view that reconnected got 201 without its first write](reconnect-commits-half.md)
 - [A request was sent to the standby before the writes had moved](redirect-before-the-writes-move.md)
 - [A refill forgot an unfinished replacement](refill-forgets-a-replacement.md)
+- [A refused `adopt` had fenced the tables](refused-adopt-had-fenced.md)
 - [A copy took effect after its resend was refused](refused-copy-takes-effect.md)
 - [A refused replacement's bytes stayed under their staged name](refused-replacement-stays-staged.md)
 - [`rejoin` brought back a replaced file](rejoin-revives-replaced-file.md)
@@ -250,6 +256,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A switch said that a newly adopted table had stayed behind](switch-names-an-adopted-table.md)
 - [A switch went to a site whose cache could not be emptied](switch-to-a-dead-cache.md)
 - [Under ASGI, a task that outlived its view could not use the ORM](task-dies-with-its-view.md)
+- [A check that names a tenant stalled the standby, and a failover](tenants-stall-the-standby.md)
 - [A view's thread deleted files after the view had rolled back without raising](thread-deletes-after-set-rollback.md)
 - [A file deleted in a thread pool outlived its request's rollback](thread-pool-file-delete.md)
 - [The delete of an absent file outlived its rollback](tombstone-outlives-a-rollback.md)
@@ -281,6 +288,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [`conflicts show` called two writes the same though their data differed](conflict-hides-its-data.md)
 - [A conflict showed a delete as an empty file, and a creation as deleted](conflict-shows-absence-wrongly.md)
 - [The console's confirmation to give up held in any epoch](console-gives-up-in-another-epoch.md)
+- [The console hid what it did not know, and offered what would be refused](console-hid-what-it-did-not-know.md)
 - [Five slips of the console](console-slips.md)
 - [An open Give up dialog discarded a site that had come back](give-up-dialog-misses-the-return.md)
 - [`report` and `explain` gave incomplete answers that looked whole](incomplete-answers-look-whole.md)
@@ -300,6 +308,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [`check`, `status` and a dry run gave wrong advice](commands-give-wrong-advice.md)
 - [A `pause` hook took effect after `resume`](hook-outlives-its-controller.md)
 - [Hooks and jobs inherited their parent's secrets](hooks-inherit-secrets.md)
+- [A list of PostgreSQL hosts with an IPv6 address was refused](ipv6-in-a-list-of-hosts.md)
 - [A job ran at both sites while its warden was frozen](job-outlives-a-frozen-warden.md)
 - [A job's children ran at both sites](jobs-children-outlive-the-warden.md)
 - [Restoring the new writer's database before the rejoin stopped its shard](k43-restore-while-old-site-is-away.md)
@@ -333,6 +342,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [K177: a commit that was kept got 57P01](kept-commit-gets-57P01.md)
 - [A new gateway session read a deleted row from a deposed primary](new-session-reaches-a-deposed-primary.md)
 - [K176: a refused insert was first told that it was complete](refused-insert-told-complete.md)
+- [A password that had been replaced still opened the application's cache](replaced-password-opened-the-cache.md)
 
 ## tests/guard
 
@@ -351,6 +361,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 
 - [Keepers never noticed a damaged parcel](damaged-parcel-unnoticed.md)
 - [K54: one large transaction stopped the journal's collection for good](k54-journal-never-collected.md)
+- [0.6.1 would have opened a journal that it cannot read rightly](old-release-opened-the-new-journal.md)
 
 ## tests/judge
 
@@ -403,9 +414,11 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 ## tests/simulation
 
 - [A controller that answered was trusted to know, and a silent one to have stopped](a-controller-that-answers-may-know-nothing.md)
+- [A hold and a fence together outlasted the allowed pause](a-hold-and-a-fence-outlast-the-pause.md)
 - [`abort` said that it had ended a switch that went ahead](abort-outrun-by-its-switch.md)
 - [The auditors can starve a store that is barely enough (open)](auditors-starve-a-weak-store.md)
 - [A rejoin did not put back the body beneath a lost write that stayed open](body-beneath-an-open-loss.md)
+- [A commit that was cancelled during `COMMIT` stalled its site's others](cancelled-commit-stalls-the-others.md)
 - [A cancelled commit held up the others](cancelled-commit-stalls.md)
 - [A carried file was lost if its key's next parcel was late](carried-file-lost-beneath-a-late-parcel.md)
 - [Puts counted as carried under a key that the other site lacked](carried-under-an-unshared-key.md)
@@ -599,6 +612,8 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A retry that matched no row was acknowledged, and the row came back](retry-that-matches-no-row.md)
 - [An idempotency key that was used again for other bytes spoiled an older revision](reused-idempotency-key-spoils-a-revision.md)
 - [A rival site's database was taken for restored at its rejoin](rewound-rival-looked-restored.md)
+- [A rejoined rival lacked writes that the journal had collected](rival-misses-collected-writes.md)
+- [A site that had gone on alone never got a transaction of the other's](rival-never-gets-a-transaction.md)
 - [A stranded write was dropped for a later one that had never seen it](rival-write-taken-for-a-replacement.md)
 - [A give-up left a key at a revision that could not be served](rollback-lists-a-lost-write.md)
 - [A restored standby served one row of a transaction without the others](row-copied-ahead-of-its-transaction.md)
@@ -612,6 +627,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [The standby kept the row of an unanswered write that the writer had refused](standby-keeps-a-refused-write.md)
 - [Restoring the standby's database destroyed conflicts' bodies at both sites](standby-restore-sweeps-conflicts.md)
 - [A body store went back unnoticed while its watermark was being written](store-goes-back-under-its-watermark.md)
+- [One stray body made a report read most of a stall's lost bodies](stray-body-defeats-a-sample.md)
 - [A failover was dropped if its scribe and controller both restarted](successor-drops-a-failover.md)
 - [A switch whose new site loses its database cannot go back (no fix is possible)](switch-cannot-hand-back.md)
 - [A third failover listed a write that the first had found moot](third-failover-lists-a-moot-loss.md)
@@ -657,6 +673,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A process could go back to a deposed primary](process-returns-to-a-deposed-primary.md)
 - [The application's `HTTP_PROXY` took some of the blob store's calls (K113)](proxy-takes-blob-calls.md)
 - [Puts were acknowledged beside a restore that was held up, and then lost](puts-beside-a-held-up-restore.md)
+- [A refused HEAD passed for unchanged headers](refused-head.md)
 - [Emptying a cache node removed another program's keys](reset-removes-foreign-keys.md)
 - [A restore from a dump can fail beside the auditors](restore-races-auditors.md)
 - [A scratch table stopped a site](scratch-table-stops-a-site.md)

@@ -1,6 +1,6 @@
 # One conflict's cascade decided another
 
-**Found by** [an independent check of missed transactions](../check-of-safe-reads.md).
+**Found by** [an independent check of missed transactions](../checks/safe-reads.md).
 
 **How it showed.** `--keep stranded` on a withheld parent deleted children whose move to another parent was still a conflict. That move could then not be kept.
 

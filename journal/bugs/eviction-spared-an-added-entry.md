@@ -1,6 +1,6 @@
 # The cache served an old row that a reader had stored with `add`
 
-**Found by** [an independent check of Django](../check-of-django.md).
+**Found by** [an independent check of Django](../checks/django.md).
 
 **How it showed.** A view edited a row and called `cache.delete`. Before it committed, a reader filled the key with `add`, and the old text was served after the edit's 200.
 

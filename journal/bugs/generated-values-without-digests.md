@@ -1,6 +1,6 @@
 # Generated values that a migration computed were not compared
 
-**Found by** an [independent check](../check-of-table-fixes.md) and a reading of [the digests of generated values](replaced-generating-function.md).
+**Found by** an [independent check](../checks/table-fixes.md) and a reading of [the digests of generated values](replaced-generating-function.md).
 
 **How it showed.** A column was added while its function differed between the sites, and `adopt` passed. Once the function was replaced, an update of such a row got 22000. After `SET EXPRESSION` had made a listed row's values equal, `adopt` still named it.
 

@@ -1,6 +1,6 @@
 # Under ASGI, a request committed though its client had hung up
 
-**Found by** [an independent check of Django](../check-of-django.md).
+**Found by** [an independent check of Django](../checks/django.md).
 
 **How it showed.** A hang-up while a synchronous middleware ran was ignored, and the whole request took effect.
 

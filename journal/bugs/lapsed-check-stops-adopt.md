@@ -1,6 +1,6 @@
 # A check that no longer held stopped adopt
 
-**Found by** an [independent check](../check-of-table-fixes.md) of [the fix for lapsed checks](lapsed-checks.md).
+**Found by** an [independent check](../checks/table-fixes.md) of [the fix for lapsed checks](lapsed-checks.md).
 
 **How it showed.** With an old row under `CHECK (due >= now())`, `adopt` stopped, saying that the other site could not store it. That went for a first copy, and for the run after a migration.
 

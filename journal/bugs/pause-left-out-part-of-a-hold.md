@@ -1,6 +1,6 @@
 # The reported pause left out part of a hold
 
-**Found by** [a check as a new user and an operator](../check-as-a-user.md).
+**Found by** [a check as a new user and an operator](../checks/as-a-user.md).
 
 **How it showed.** A controller was killed while its `pause` hooks held requests, and was started again. Clients waited 12.7 s, and the switch reported 4.5 s.
 Also, `rehearse --max-pause-s 4` passed while it predicted 8.4 s, behind a slow `resume` hook.

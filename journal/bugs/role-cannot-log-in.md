@@ -1,6 +1,6 @@
 # A switch went to a site where the application could not log in, and was refused for a stranger
 
-**Found by** an [independent check](../check-of-table-fixes.md) of [the comparison of roles](roles-that-differ.md).
+**Found by** an [independent check](../checks/table-fixes.md) of [the comparison of roles](roles-that-differ.md).
 
 **How it showed.** A switch succeeded though the application's role was `NOLOGIN` at the other site. Another was refused for the memberships of a role that had no right on any adopted table.
 

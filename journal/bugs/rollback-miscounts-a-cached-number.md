@@ -1,6 +1,6 @@
 # A rollback took its count back from a number that never had it
 
-**Found by** [an independent check of Django](../check-of-django.md).
+**Found by** [an independent check of Django](../checks/django.md).
 
 **How it showed.** A view called `decr` on 10, another request stored 10 again, and the view rolled back. The cache gave 11.
 

@@ -1,6 +1,6 @@
 # Raw SQL that began with SET counted as neither a read nor a write
 
-**Found by** [an independent check of Django](../check-of-django.md).
+**Found by** [an independent check of Django](../checks/django.md).
 
 **How it showed.** After `SET LOCAL ...; SELECT ...` the cache went on serving a deleted row. After `SET LOCAL ...; DELETE ...`, a view that caught a database error answered 200 with its delete rolled back.
 

@@ -1,6 +1,6 @@
 # A switch said that a newly adopted table had stayed behind
 
-**Found by** an [independent check](../check-of-table-fixes.md) of adopted tables.
+**Found by** an [independent check](../checks/table-fixes.md) of adopted tables.
 
 **How it showed.** A switch straight after `adopt` listed the new table as left behind.
 

@@ -1,6 +1,6 @@
 # Under ASGI, a task that outlived its view could not use the ORM
 
-**Found by** [an independent check of Django](../check-of-django.md).
+**Found by** [an independent check of Django](../checks/django.md).
 
 **How it showed.** The view answered 200, and the task's write raised `CurrentThreadExecutor already quit or is broken`.
 

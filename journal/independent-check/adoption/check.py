@@ -1,4 +1,4 @@
-"""Judges a record: python check.py RECORD. journal/independent-check-adoption.md states the rules."""
+"""Judges a record: python check.py RECORD. journal/checks/independent-check-adoption.md states the rules."""
 
 import collections
 import json

@@ -9,9 +9,9 @@ All five were new since 0.6.1, and no release had them.
 | Fault | How it showed | Control | Now |
 | --- | --- | --- | --- |
 | Two of an operation's notes had one name, so a switch that was only waiting counted as checked. | A switch to east waited for one to west, and its controller restarted. It ended as `done`, saying "east already writes", and west was left as the writer. | With another name, and in 0.6.1, east writes. | Fixed, and run again. |
-| The scribe's time never fell within an epoch. | Its clock was an hour fast for one write. Another file was then put twice, 10 s apart, and both were dated 3,609 s, so `If-Modified-Since` would keep the old bytes. A repair of that file was refused. | 0.6.1 gave 14 s and 24 s, and the repair 27 s. | [Fixed](one-authority.md), and run again. |
-| The ration for a bucket whose name hangs also held for one that answered. | Look-ups took 3 s and succeeded. Of 2,480 puts, 40 at a time on open connections, 936 were refused. | 0.6.1 refused none of 2,280. | [Fixed](host-names.md) under steady load, where none of 2,280 is refused. **With 1.5 s between bursts, 48 of 200 still are,** against none in 0.6.1. |
-| The cache's user kept each password that it had been given. | After a rotation, the old one still opened `siteswitch-db1`. | The default user refused it. | [Fixed](bugs/replaced-password-opened-the-cache.md), and run again. |
+| The scribe's time never fell within an epoch. | Its clock was an hour fast for one write. Another file was then put twice, 10 s apart, and both were dated 3,609 s, so `If-Modified-Since` would keep the old bytes. A repair of that file was refused. | 0.6.1 gave 14 s and 24 s, and the repair 27 s. | [Fixed](../one-authority.md), and run again. |
+| The ration for a bucket whose name hangs also held for one that answered. | Look-ups took 3 s and succeeded. Of 2,480 puts, 40 at a time on open connections, 936 were refused. | 0.6.1 refused none of 2,280. | [Fixed](../host-names.md) under steady load, where none of 2,280 is refused. **With 1.5 s between bursts, 48 of 200 still are,** against none in 0.6.1. |
+| The cache's user kept each password that it had been given. | After a rotation, the old one still opened `siteswitch-db1`. | The default user refused it. | [Fixed](../bugs/replaced-password-opened-the-cache.md), and run again. |
 | The gateway needs more rights in the application's cache. | A login with `+@all -@dangerous +flushdb` lacks `INFO`, so it could not empty the cache, and a gateway then passes no query. A login that may only run the script failed too. | Both can run 0.6.1's script. | The changelog has the step, to be taken before the upgrade. |
 
 Two more were found by reading, and were changed without our trying them. A long hold could take a switch's way back past 60 s. Django tried its login with the first password that it had seen, which may be a token that expires.

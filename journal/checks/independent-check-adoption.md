@@ -1,6 +1,6 @@
 # The independent check of adoption
 
-Adopted tables now [travel whole in the journal](whole-transactions.md), so the [first check](independent-check.md)'s rules for them no longer fit.
+Adopted tables now [travel whole in the journal](../whole-transactions.md), so the [first check](independent-check.md)'s rules for them no longer fit.
 This one was written from the manual and the design's rules, by a model that wrote none of the product and read none of its source. Its labels are model-made.
 It uses the `siteswitch` command, the guard's documented calls, and ordinary SQL as the tables' owner.
 

@@ -27,7 +27,7 @@ The causes come from reading the code.
 
 Five runs on three shards recorded 72,697 requests, with 14,252 acknowledged writes and 68 unknown outcomes. The faults were three failovers, switches under lag, cuts, killed and frozen nodes, and all places killed at once. Neither checker raised an alarm.
 
-The checkers are those of [the check before](check-of-six-fixes-and-spares.md), with no new easing. Their old excuses stand, chiefly for keys that were given up, are in conflict or fall under an incomplete report. The main one caught 586 of 586 planted faults.
+The checkers are those of [the check before](six-fixes-and-spares.md), with no new easing. Their old excuses stand, chiefly for keys that were given up, are in conflict or fall under an incomplete report. The main one caught 586 of 586 planted faults.
 
 ## Leads left
 

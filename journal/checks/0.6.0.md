@@ -42,8 +42,8 @@ Most scenarios aim a second fault or a command at a mechanism, often timed by th
 
 | Fault | Afterwards |
 | --- | --- |
-| [An acknowledged SQL delete reappeared.](bugs/retry-that-matches-no-row.md) It had matched no row, because of a commit that a failover then left out. `ON CONFLICT DO NOTHING` lost its row likewise. Reading the code found it, and a lab showed it. | Of 20 forms of such a statement, one with `RESET ALL` still failed after the first fix. None fails now. |
-| [A rebuild chased a growing table](bugs/full-copy-chases-a-growing-table.md) for 4 minutes, until we stopped it. | The rejoin took 13 s under the same load. |
+| [An acknowledged SQL delete reappeared.](../bugs/retry-that-matches-no-row.md) It had matched no row, because of a commit that a failover then left out. `ON CONFLICT DO NOTHING` lost its row likewise. Reading the code found it, and a lab showed it. | Of 20 forms of such a statement, one with `RESET ALL` still failed after the first fix. None fails now. |
+| [A rebuild chased a growing table](../bugs/full-copy-chases-a-growing-table.md) for 4 minutes, until we stopped it. | The rejoin took 13 s under the same load. |
 
 ## The runs
 
@@ -81,7 +81,7 @@ The rule on dropped writes came later, and at first flagged lines that a later d
 ## Not covered
 
 - Peak load, more than two cells, many machines, real power cuts, damaged files, skewed clocks and upgrades.
-- Django, adopted buckets, migrations, HAProxy, `run`, the console and security. [The check as a user](check-as-a-user.md) has some of those.
+- Django, adopted buckets, migrations, HAProxy, `run`, the console and security. [The check as a user](as-a-user.md) has some of those.
 - Whether each `stale` or `dangling` line is needed, and the lines of adopted rows.
 - A second effect of one write on a key that a report lists, since a replay looks the same. The rules on deletes and stale reads still apply there.
 - The last run repeated only part of the scenarios, for lack of time. Each ran once, so a narrow race may have been missed.

@@ -1,12 +1,12 @@
 # The long checks of 0.6.0
 
-None of them ran to its end. They shared one machine with other work, often at a load over 60, and moved from `9e704783` to `45456012` as fixes came. [The seeds](simulator.md#the-sixth-run) have their own page.
+None of them ran to its end. They shared one machine with other work, often at a load over 60, and moved from `9e704783` to `45456012` as fixes came. [The seeds](../simulator.md#the-sixth-run) have their own page.
 
 ## Drills
 
 Of `make drills`, we ran only `test_the_drill_passes_with_its_pages_carried`, which is nearest to the defaults, and only 32 of its 56 drills.
 They were the first 26 of the catalog, then `racing-operators`, `second-failover`, `cuts-during-switches`, `burnt-site`, `thin-link` and `overload`.
-All passed but `aborted-switches`, which found [a wrong answer from `abort`](bugs/abort-outrun-by-its-switch.md), and passed after its fix.
+All passed but `aborted-switches`, which found [a wrong answer from `abort`](../bugs/abort-outrun-by-its-switch.md), and passed after its fix.
 
 ## The scripts of earlier bugs
 

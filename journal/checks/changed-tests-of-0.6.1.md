@@ -95,7 +95,7 @@ None of these was seen to fail.
 
 ### In the source
 
-The wait for the old writer's readers [began before the switch was safe](bugs/editor-misses-own-write-after-a-switch.md). That is fixed, and its test fails without the fix.
+The wait for the old writer's readers [began before the switch was safe](../bugs/editor-misses-own-write-after-a-switch.md). That is fixed, and its test fails without the fix.
 
 ## From bc301c21 to e23ac5b8
 
@@ -116,7 +116,7 @@ A third independent check read these changes.
 | test_dumps, `..._after_only_a_unique_index_...` | This expected failure could pass. The server's process outlasts its connection, and still bore the name `pg_restore`. With that process frozen, the commit was refused. | The session gives up the name before it ends. With the same freeze, the commit goes through. |
 | test_django, the delete in gunicorn's queue | `MSG_MORE` held the request for only 0.2 s. | gunicorn is frozen until the client has hung up. |
 | test_gateway, both probes of an old snapshot | By design, a probe passes if the cache takes over 0.25 s. One test did not allow for that, and the other allowed for any first probe. | Both excuse only a probe that took that long. test_cache_eras.py shows the probe's own refusal with no limit. A longer limit was not tried: the manual's balancer probes every 200 ms. |
-| packaging/test_upgrade | It waited for the casebook. | The wait is gone, since [the command waits](bugs/order-before-the-upgrade.md). |
+| packaging/test_upgrade | It waited for the casebook. | The wait is gone, since [the command waits](../bugs/order-before-the-upgrade.md). |
 | test_dumps and test_buckets, `DROP SCHEMA` | Any number of tries. | Four tries, and the runbook names the harness. |
 
 One try of `DROP SCHEMA` would not be steady, since PostgreSQL rolls back whichever side looks for the deadlock first. On one core, none of 120 drops failed, and four took the second that a deadlock costs. With a `deadlock_timeout` of 45 s it was none and four of 130, which shows no gain.
@@ -125,7 +125,7 @@ Two suspects were left as they are. On one core, all 77 commits across the cut l
 
 ## The last changes
 
-An independent review, by reading alone, covered e23ac5b8 to 5fc519a8. Of the three tests that stayed weaker above, the wait for the casebook is gone, `DROP SCHEMA` has four tries where it once had one, and the hang [is traced](bugs/exit-while-cassandra-connects.md).
+An independent review, by reading alone, covered e23ac5b8 to 5fc519a8. Of the three tests that stayed weaker above, the wait for the casebook is gone, `DROP SCHEMA` has four tries where it once had one, and the hang [is traced](../bugs/exit-while-cassandra-connects.md).
 
 | Change | Verdict |
 | --- | --- |

@@ -1,6 +1,6 @@
 # The changed tests of adopted tables in 0.7.0
 
-The [redesigned commit](safe-intents.md), [what writes](what-writes.md) and [watching definitions](definitions.md) changed or deleted many tests. A reviewer who wrote none of them read each diff from 0.6.1 to bcaf1fe7 that concerns adopted tables, Django or the SQL gateway, with the simulator's transactions and their checkers. Each had to be as strict as before, and each deleted test's promise had to have a test. [An earlier check](check-of-known-losses.md#changed-tests) lists the changes that are weaker on purpose.
+The [redesigned commit](../safe-intents.md), [what writes](../what-writes.md) and [watching definitions](../definitions.md) changed or deleted many tests. A reviewer who wrote none of them read each diff from 0.6.1 to bcaf1fe7 that concerns adopted tables, Django or the SQL gateway, with the simulator's transactions and their checkers. Each had to be as strict as before, and each deleted test's promise had to have a test. [An earlier check](known-losses.md#changed-tests) lists the changes that are weaker on purpose.
 
 This is reading. The only tests that were run for it are the two ports below.
 
@@ -34,4 +34,4 @@ A third looked like one. The test of a database that forgets a transaction of th
 
 ## What a passing test did not prove
 
-The test of code that races a plan became a plain one, and adds its code with `CREATE STATISTICS` alone. [Another statement still won that race](check-of-rights.md).
+The test of code that races a plan became a plain one, and adds its code with `CREATE STATISTICS` alone. [Another statement still won that race](rights.md).

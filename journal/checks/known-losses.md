@@ -1,6 +1,6 @@
 # Trying to break the fixes of the known losses
 
-Somebody who wrote none of the fixes read each for sequences that break a promise, and tried those on labs of the unchanged programs. The machine was shared, at load averages of 30 to 100, so no time here is a measurement. [Another page](check-of-what-is-not-promised.md) judges the issues that were not fixed.
+Somebody who wrote none of the fixes read each for sequences that break a promise, and tried those on labs of the unchanged programs. The machine was shared, at load averages of 30 to 100, so no time here is a measurement. [Another page](what-is-not-promised.md) judges the issues that were not fixed.
 
 ## The record of the redesigned commit
 

@@ -25,7 +25,7 @@ while `--confirm-down` was false. Five more refused resends were not read.
 
 The checker was not eased. From the start it excuses conflicts and given-up keys from most checks of staleness, listed keys from the comparison of resends' versions, and the other site's writes from the checks of staleness and conditions after an incomplete report. It judges no time limits.
 
-## The [earlier checker's](check-of-core.md) easings
+## The [earlier checker's](core.md) easings
 
 - A delete in flight excuses a 404: right, but the code let any earlier delete of the key do so, even one beneath the put. This checker wants one that could have followed it.
 - A racing put excuses a 201: right, since the higher version may commit first. This checker still objects if both got 201.

@@ -1,6 +1,6 @@
 # An independent check of the basis
 
-A model that wrote none of the code tried to break [the basis](basis.md) on real labs, at `449daf6`, `791cc3e` and `a39d51e`.
+A model that wrote none of the code tried to break [the basis](../basis.md) on real labs, at `449daf6`, `791cc3e` and `a39d51e`.
 It found no lost write and no undone delete where the journal was complete. Two faults remain where a site goes on alone, and release 0.5.0 has both. One small fault is new.
 
 ## What was tried

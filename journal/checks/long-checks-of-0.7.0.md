@@ -21,15 +21,15 @@ On 0.6.1 about one fresh seed in 200 failed, so 300 that pass do not show that t
 
 | Seeds | Fault | Its script, in tests/simulation/ |
 | --- | --- | --- |
-| 2027011225 | [A late call stopped the writer](bugs/late-call-rewinds-the-writer.md). | test_late_calls.py |
-| 2027011459 | [Voided doubts came back](bugs/voided-doubts-return-as-damage.md). | test_voided_doubts.py |
+| 2027011225 | [A late call stopped the writer](../bugs/late-call-rewinds-the-writer.md). | test_late_calls.py |
+| 2027011459 | [Voided doubts came back](../bugs/voided-doubts-return-as-damage.md). | test_voided_doubts.py |
 | 941106 | A simulated transaction outlived its server's restore. | test_late_calls.py |
 | 940625 | The simulated tables did not show their gaps to the rejoin. | test_voided_doubts.py |
-| 940600, 940674, 940815, 941233 | The checker excused [a put in doubt](bugs/rebooted-keepers-need-a-give-up.md#what-cannot-be-settled) only beneath a void range. | test_excuses.py |
+| 940600, 940674, 940815, 941233 | The checker excused [a put in doubt](../bugs/rebooted-keepers-need-a-give-up.md#what-cannot-be-settled) only beneath a void range. | test_excuses.py |
 | 2027011066 | The checker did not excuse rows that went with the only whole database. | test_excuses.py |
 
 The last seven passed with only the simulator and its checker changed. Both excuses were too wide at first: one dropped every check of transactions, and the other counted a reboot from before the put. An independent check had them narrowed. 2027011066 ran again after that. For the four with puts in doubt, we only compared their logged faults with the narrower rule.
 
 ## Seeds that failed in CI
 
-On c564f88d, seed 239 with `--carry all --repair` showed [two faults of the rejoin](bugs/rival-misses-collected-writes.md). Both are fixed, and the seed then passed.
+On c564f88d, seed 239 with `--carry all --repair` showed [two faults of the rejoin](../bugs/rival-misses-collected-writes.md). Both are fixed, and the seed then passed.

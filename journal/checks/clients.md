@@ -15,7 +15,7 @@ A model made this check on small labs, at 1ea94e25 and 615d4510. It compared the
 
 ## Finds
 
-Each showed in two runs or more, and passed without its trigger. [Known issues](../docs/known-issues.md) and the changelog say what became of them.
+Each showed in two runs or more, and passed without its trigger. [Known issues](../../docs/known-issues.md) and the changelog say what became of them.
 
 1. **A delete that is rolled back can take effect (A15, W2).** After an incomplete failover, a view deletes a stranded file, and ends with 403. `Storage.delete` has already left a tombstone, so the rejoin makes the upload a conflict, and both sites answer 404. 0.6.0 restores it.
 2. **A second database answers 503 for good,** if it has the same `ENGINE` and is on another server. `check_read` takes it for a deposed primary. 0.6.0 serves it.

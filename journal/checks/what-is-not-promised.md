@@ -26,8 +26,8 @@ But the refusal and the option's help spoke only of deleted keys. An operator wh
 **Rows 28, 38 and 41.** The study's reason is that no timeout tells a slow machine from a failed one. That is true, and proves nothing here: a takeover on a wrong suspicion loses nothing, and the product already replaces crawling nodes by a timeout.
 
 - Row 41 was tried, with a library that makes `fdatasync` hang. `IDENTIFY_SYSTEM`, which the takeover script asks, still answered in 12 ms. A commit, which had taken 14 ms, had not ended after 3 s, and the log's flush position stood behind its insert position. So a probe can see it. docs/stores.md says that a node that is "silent or crawling" is given up, which a reader would take to cover this.
-- Row 38 was not tried. [The journal](failing-nodes.md#not-fixed-a-machine-that-is-short-of-processor) names a signal that would show it, and a reason for not using it. That is a choice.
-- Row 28 was not run again. By [its own figures](bugs/auditors-starve-a-weak-store.md) the store fails by itself at 12%, which no harness can mend. At 25% it bears the writes alone, and fails 180 of 857 beside the auditors, where another limiter failed none of 861. That half is ours.
+- Row 38 was not tried. [The journal](../failing-nodes.md#not-fixed-a-machine-that-is-short-of-processor) names a signal that would show it, and a reason for not using it. That is a choice.
+- Row 28 was not run again. By [its own figures](../bugs/auditors-starve-a-weak-store.md) the store fails by itself at 12%, which no harness can mend. At 25% it bears the writes alone, and fails 180 of 857 beside the auditors, where another limiter failed none of 861. That half is ours.
 
 ## As without siteswitch
 

@@ -96,7 +96,7 @@ They did not review wholly new tests, and the last three judged the lab's tests 
 | test_patroni | It forbids all three messages that the watcher could write before. |
 | test_seeds | The seeds are the same. A quarter get a second fault, and custody has two more rules. |
 | model/epochs.pml | No assertion changed, and the blind epochs now follow `quorum.blind_epoch`. The new fault `SNAPSHOT` at first left out a forgotten move, and now covers it. |
-| test_spin, `BLIND_WITHOUT_OWN_KEEPER` | Its counterexample now needs four epochs. The same search with the safeguard has none, by [four-epochs.md](four-epochs.md), but is too long for CI. |
+| test_spin, `BLIND_WITHOUT_OWN_KEEPER` | Its counterexample now needs four epochs. The same search with the safeguard has none, by [four-epochs.md](../four-epochs.md), but is too long for CI. |
 | test_late_losses, test_owners, test_moves, test_django, test_benchmarks, test_loading, test_readers, the row contract, and shards counted from 0 | They demand as much or more. |
 | test_old_disks, test_keepers' flipped bit, test_safeguards, model/epochs.pml | Stricter. An expected failure passes, a failover needs no force, a mutant removes one safeguard, and the model drops an assumption. `MOVE_FORGOTTEN` is now part of a sound search. |
 | test_damage, test_outcomes | The bookmark replaces the file's identity. Only the case of a renamed file went. |

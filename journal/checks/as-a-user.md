@@ -25,8 +25,8 @@ The faults under `run` were switches in a row, an abort, a frozen `run`, a kille
 
 | Fault | Test |
 | --- | --- |
-| [One overtaken write undid the hold](bugs/overtaken-write-undid-the-hold.md) at HAProxy. | test_haproxy_hold |
-| [The reported pause left out part of a hold](bugs/pause-left-out-part-of-a-hold.md), and a rehearsal passed with too long a one. | test_pause_hooks |
+| [One overtaken write undid the hold](../bugs/overtaken-write-undid-the-hold.md) at HAProxy. | test_haproxy_hold |
+| [The reported pause left out part of a hold](../bugs/pause-left-out-part-of-a-hold.md), and a rehearsal passed with too long a one. | test_pause_hooks |
 | With a `pause` hook, the command printed each later step as taking 0.00 s, and never showed the hook. | test_client |
 | The fence and the opening showed the drain's last backlog as still to go. | test_true_progress |
 | A repair that ended nothing showed no count. A long actor squeezed the report's keys to four letters a line. | test_console |

@@ -114,7 +114,7 @@ assertion was weaker. Reading that change gave the script; no random episode had
 **A rejoining site said "not found" of a page that both sites had held.** This was two reads at `83c132c`, after the standby's rows had been
 restored just before a failover. The key was reported lost, and was restored 6 s later. The rule was relaxed for such keys until
 release 0.3.0. The simulator reproduced it: the old site had collected the revision beneath its lost writes, and
-the writer served that revision meanwhile. [The rejoin now hands it back](going-alone.md#a-site-that-was-given-up-on).
+the writer served that revision meanwhile. [The rejoin now hands it back](../going-alone.md#a-site-that-was-given-up-on).
 
 **A writer served an older version after its database went back.** At `ac65095`, a put was acknowledged 0.3 s before the database, the scribe and
 the web processes were killed, so its fate was untold. The auditors restarted first and caught up to the fates that they knew. For 0.6 s after the new
@@ -131,7 +131,7 @@ A `small` lab took 280 s during the first. With the disk at about 10%, the whole
 own load on Garage. The check stops at such a failure, so the sites were not compared after either. At `2fc9425`, with the disk under 10% stalled, the slowest of 11 rejoins took 51 s.
 That does not show that a saturated disk is borne.
 
-**It could not have seen [one loss with two findings](losses.md#one-loss-with-two-findings),** which a test found by chance. So it gained the bank, the rules on false
+**It could not have seen [one loss with two findings](../losses.md#one-loss-with-two-findings),** which a test found by chance. So it gained the bank, the rules on false
 findings, and episodes that outlast a failover. At `25fda9b`, before that fix, 15 episodes of `stalled_across` and `frozen_across` did not repeat the fault. We guess that a request
 which is already in a stalled link arrives before the rejoin does anything. `late_copy` first cuts the link and then freezes the asker, and gave 4 double findings in 9 episodes.
 After the fix it gave none in 11. The same work found four more things.
@@ -147,7 +147,7 @@ We blamed rows that arrive out of order. In fact the file was there, and a cache
 **A transaction was replayed though the one that it rested on became a conflict.** The first added a row and the second deleted it, so that row had nothing to replay
 and joined no group. A voucher could have been redeemed that was never issued. `fceb47d` fixed it.
 
-**A standby that is catching up shows half of a transfer.** The manual had said that only of deletes. It [now says it of all rows](../docs/adoption.md#what-changes-for-the-tables), and the check counts such reads.
+**A standby that is catching up shows half of a transfer.** The manual had said that only of deletes. It [now says it of all rows](../../docs/adoption.md#what-changes-for-the-tables), and the check counts such reads.
 
 **A writer whose database had gone back took no writes for 70 s, until a failover.** The bank's transactions kept their rows locked while their commits waited to be refused,
 and the auditors needed those locks to put the missing rows back. It was one in five such episodes. Since `1519515` a guard refuses at once, and seven more all recovered.

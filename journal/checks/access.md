@@ -1,6 +1,6 @@
 # An independent check of access to adopted tables
 
-It checked the fixes of [access.md](access.md) at 6bbcaa53, and drafts of the change that runs an application's code as its owner (K153, K172, K173).
+It checked the fixes of [access.md](../access.md) at 6bbcaa53, and drafts of the change that runs an application's code as its owner (K153, K172, K173).
 Every run used a real lab and no injected fault, but for a cut before each failover. This page says what showed then, not what is open now.
 
 ## What held

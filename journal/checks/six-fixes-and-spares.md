@@ -44,10 +44,10 @@ The longest gap between acknowledged writes was 0.8 s in a switch, and 10.8 s in
 | B5, B6, W4, W6, W8, R4, R6, R8, R12, R14, M2, F2, N1 to N4 | In part |
 | The rest, among them scale, latencies, lone sites, incomplete reports, restores and choices | No |
 
-The [earlier checker](check-of-the-record.md) ran unchanged, with the excuses that its page lists, and caught all 872 errors planted in a record. It cannot see K132, since it excuses a resend's 412 on a listed key.
+The [earlier checker](the-record.md) ran unchanged, with the excuses that its page lists, and caught all 872 errors planted in a record. It cannot see K132, since it excuses a resend's 412 on a listed key.
 New checks of R4, R5, M9 and statuses were not tried with planted errors. That of R4 can object only if the file was read as lost both before and after the page.
 
-## The [finds under takeovers](check-of-takeovers-and-balancers.md), on `ha`
+## The [finds under takeovers](takeovers-and-balancers.md), on `ha`
 
 | Script | Result |
 | --- | --- |
