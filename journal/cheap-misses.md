@@ -40,7 +40,7 @@ We had expected the web process to be the limit. It never was.
 - In memory a page costs PostgreSQL 1.1 µs to list, 1.5 for its head or its file's, and 6 to 10 for its data. So only the disk mattered.
 - Rendering believes the records, as a held copy does. A miss still reads the store, so a page whose content is missing is still unavailable to whoever does not hold it.
 - The 30 s of patience had been in all, and a store that was only busy used it up. We also suspect our own long turns of timing the cache out, and shortened them.
-- Reads of many bodies go to a replica, by [the ring](../src/siteswitch/stores/cassandra_ring.py). We built that before we knew that the disk was the limit, and have not measured it on more than three nodes.
+- Reads of many bodies go to a replica, by [the ring](../src/siteswitch/stores/cassandra/ring.py). We built that before we knew that the disk was the limit, and have not measured it on more than three nodes.
 - Filling no longer puts listed files' pointers in the cache. There were 32 million, and each claimed that somebody had read the file.
 
 [memory.py](cheap-misses/memory.py) holds 670,000 pages. Each takes 2,924 bytes, of which the response is 2,456. Real processes took 1.99 GB.
