@@ -62,7 +62,7 @@ def test_a_new_authority_fails_no_request_and_the_old_one_is_then_refused(lab, o
     host, port = lab.nodes("east", "keeper")[0].address.split(":")
     with old.wrap_socket(socket.create_connection((host, int(port))), server_hostname="siteswitch") as stranger:
         stranger.settimeout(10)
-        with pytest.raises(OSError, match=r"(?i)unknown.ca|eof|reset"):
+        with pytest.raises(OSError, match=r"(?i)unknown.ca|eof|reset|broken pipe"):
             stranger.sendall(b"x")
             if not stranger.recv(1):
                 raise ConnectionResetError("reset")

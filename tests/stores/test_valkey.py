@@ -195,7 +195,7 @@ RELEASED_READER = """
 import asyncio, contextlib, sys
 from siteswitch.config import CacheConfig, Secret
 from siteswitch.stores.base import StoreError
-from siteswitch.stores.valkey.cache import ValkeyCache
+from siteswitch.stores.valkey import ValkeyCache
 
 async def fill():
     cache, key = ValkeyCache(CacheConfig([sys.argv[1]], Secret(sys.argv[2])), sys.argv[1]), ("page", "Lost")
@@ -209,7 +209,7 @@ assert asyncio.run(fill()) == (5, [b"older"])
 """
 
 
-@pytest.mark.parametrize("release", ["0.3.0", "0.4.0", "0.5.0", "0.6.0"])
+@pytest.mark.parametrize("release", ["0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.6.1"])
 async def test_a_node_that_a_release_may_have_filled_with_lost_keys_is_not_believed(tmp_path, releases, release):
     keys = [("page", "Lost")]
     with other_servers.redis(tmp_path) as config:
