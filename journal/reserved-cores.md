@@ -34,6 +34,9 @@ The runner samples each group's processes, and `make times` records the cores th
 Beside other work, one run took the load average to 118, and we stopped it. The host was giving 22 to 39% of this virtual machine's time to others, even while a third of it was idle.
 `nice` cannot help against that. So a worker counts only the cores that the host has lately given, and fewer labs start.
 
+The first whole run with reservations took 42 minutes, beside several other labs and with 13 to 32% stolen. None of its 39 failures was a missed time limit. Light labs measured a median of 1.6 cores, and those under load 3.3.
+Those under load were starved, so we recorded only the light ones' figures, and the others still reserve 5.1.
+
 ## The tests' defaults
 
 Carried puts were off by the name of a test's folder, and the repair at once was off everywhere. Both are now on unless a module is marked `bare` or `unrepaired`.
