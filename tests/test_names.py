@@ -18,6 +18,7 @@ from siteswitch.runtime import names
 from siteswitch.stores.adopted_bucket import ExactBucket
 from siteswitch.stores.cassandra.bodies import CassandraBodies
 from siteswitch.stores.postgres.database import Database
+from siteswitch.stores.s3 import resolver
 from siteswitch.stores.s3.bodies import S3Bodies
 from siteswitch.stores.valkey.cache import ValkeyCache
 
@@ -111,8 +112,10 @@ async def test_only_a_few_requests_go_to_a_bucket_whose_name_hangs(servers):
             await asyncio.sleep(0.05)
 
 
-async def test_a_bucket_that_answers_is_not_rationed_though_its_name_hangs(servers):
+async def test_a_bucket_that_answers_is_not_rationed_though_its_name_hangs(servers, monkeypatch):
     """Its requests find open connections, and need no look-up."""
+    assert resolver._QUIET_S >= 1
+    monkeypatch.setattr(resolver, "_QUIET_S", 3600)  # The test must not time the machine.
     bucket = S3Bodies(BLOBS)
     async with asyncio.timeout(PATIENCE_S):
         while not names.is_silent(LOST):

@@ -48,4 +48,5 @@ A second reviewer read those that followed the first whole run.
 | test_names.py | It follows the product: requests wait where they were refused. Nothing checks that one which waits ends at its deadline. |
 | test_holds.py | Looser by design: the count of held time is zero after 10 s of relief, and not after one. |
 
-`test_nor_is_an_applications_transaction` changed after that review. Its stand-in for the journal follows the new commit, its database gets watermarks, and it expects the guard to report that it has lost track.
+`test_nor_is_an_applications_transaction` changed after that review. Its stand-in for the journal follows the new commit, its database gets watermarks, and it expects the guard to report that it has lost track. A third reviewer found it as strict.
+One test of test_names.py failed in a whole run, as it does after a pause of one second. It now stretches that second, and asserts the shipped value, as that reviewer asked.
