@@ -37,6 +37,9 @@ Beside other work, one run took the load average to 118, and we stopped it. The 
 The first whole run with reservations took 42 minutes, beside several other labs and with 13 to 32% stolen. None of its 39 failures was a missed time limit. Light labs measured a median of 1.6 cores, and those under load 3.3.
 Those under load were starved, so we recorded only the light ones' figures, and the others still reserve 5.1.
 
+The second ran alone and took 35 minutes, with 13 to 26% stolen in five samples. **That is slower than the 25 of 0.6.1,** and far from 12. It had 8% more tests, and we did not run the old suite on that host, so we cannot say what the reservations gain or cost.
+One suspect is the turns: a drill that waits for five cores holds up every light lab behind it. The load also passed 100 at the start, when nothing had been stolen yet and ten labs began at once.
+
 ## The tests' defaults
 
 Carried puts were off by the name of a test's folder, and the repair at once was off everywhere. Both are now on unless a module is marked `bare` or `unrepaired`.
