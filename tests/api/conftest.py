@@ -152,6 +152,14 @@ class ScriptedDesk:
         return [], []
 
 
+def _hold_a_port():
+    """The kernel gives no other process a port that is bound. This never listens, so a server still can."""
+    holder = socket.socket()
+    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    holder.bind(("127.0.0.1", 0))
+    return holder
+
+
 class Pair:
     """A controller at each site. They share their operations, as real ones come to."""
 
@@ -161,8 +169,8 @@ class Pair:
         authority.issue_cert("siteswitch", "127.0.0.1").private_key_and_cert_chain_pem.write_to_path(
             folder / "node.pem"
         )
-        with socket.create_server(("127.0.0.1", 0)) as one, socket.create_server(("127.0.0.1", 0)) as other:
-            self.ports = {"east": one.getsockname()[1], "west": other.getsockname()[1]}
+        self._holders = {site: _hold_a_port() for site in ("east", "west")}
+        self.ports = {site: holder.getsockname()[1] for site, holder in self._holders.items()}
         self.path = folder / "siteswitch.toml"
         self.path.write_text(CONFIG.format() + "".join(SITE.format(site=s, port=p) for s, p in self.ports.items()))
         self.config = config.load(self.path)
@@ -186,6 +194,8 @@ class Pair:
     def close(self):
         self.stop("east", "west")
         self._loop.call_soon_threadsafe(self._loop.stop)
+        for holder in self._holders.values():
+            holder.close()
 
     def call(self, path, body=None, token="act", headers=None):
         """The status, headers and body of one request. A body makes it a POST."""
