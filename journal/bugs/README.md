@@ -9,6 +9,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [The harness's own calls filled a thin link](idle-calls-fill-a-thin-link.md)
 - [A write that was set aside from its row forgot its idempotency key](loss-forgot-its-idempotency-key.md)
 - [A lost site's host names stalled the failover](lost-sites-names-stall-the-failover.md)
+- [A name stayed silent after its server had come back](name-stayed-silent.md)
 - [Taking an authority out did not end the connections under it](stolen-certificate-keeps-connections.md)
 - [A stray cancellation ended a background loop for good](stray-cancellation-ends-a-loop.md)
 - [A killed guard's will was sometimes not carried out](ticket-voids-a-will.md)

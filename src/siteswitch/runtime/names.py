@@ -46,8 +46,9 @@ class _Name:
             ending.cancel()
 
     def is_silent(self) -> bool:
-        if not self._looking or time.monotonic() - self._looking[0] > _SILENT_S:
-            self._silent |= time.monotonic() - self._begin()[0] > _SILENT_S
+        is_due = not self._looking or time.monotonic() - self._looking[0] > _SILENT_S
+        if is_due and time.monotonic() - self._begin()[0] > _SILENT_S:
+            self._silent = True  # Only an overdue look-up sets it, since a new one may have cleared it already.
         return self._silent
 
     def _begin(self) -> tuple[float, Future[list[str] | OSError]]:
