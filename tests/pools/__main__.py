@@ -25,6 +25,7 @@ LABS_SHARE_OF_CORES = 25 / 32
 CORES_PER_LAB, BYTES_PER_LAB = 1.75, 5 << 30
 """These size the workers for the lightest labs. Each also waits for the cores that its tests need."""
 LEAST_CORES_TO_DIVIDE = 8
+MESSAGE_CHARACTERS = 1000
 MEMORY, MEMORY_FOR_DISKS = "/dev/shm", 64 << 30
 """Labs that share one disk stall on each other's syncs. No test loses by this, as `kill` spares the page cache."""
 
@@ -87,13 +88,21 @@ def share_out(pool, cores):
             worker.cpu_affinity(cores)
 
 
-def closing_line():
-    counts = Counter()
-    for report in REPORTS.glob("*.xml"):
+def closing_lines():
+    """The failures of both pools come last, so that the end of a long log names them."""
+    counts, failures = Counter(), []
+    for report in sorted(REPORTS.glob("*.xml")):
         for case in ElementTree.parse(report).iter("testcase"):
-            tags = {child.tag for child in case}
-            counts["failed" if tags & {"failure", "error"} else "skipped" if "skipped" in tags else "passed"] += 1
-    return f"{counts['passed']} passed, {counts['failed']} failed"
+            faults = [child for child in case if child.tag in {"failure", "error"}]
+            counts["failed" if faults else "passed" if case.find("skipped") is None else "skipped"] += 1
+            failures += [describe(case, fault) for fault in faults[:1]]
+    return "\n".join([*failures, f"{counts['passed']} passed, {counts['failed']} failed"])
+
+
+def describe(case, fault):
+    where = (fault.text or "").rstrip().rpartition("\n")[2]
+    message = fault.get("message", "")[:MESSAGE_CHARACTERS]
+    return f"FAILED {case.get('classname')}::{case.get('name')}\n{where}\n{message}"
 
 
 def exit_code(codes):
@@ -117,7 +126,7 @@ def main():
     RESERVATIONS.mkdir(parents=True)
     labs = labs._replace(environment=(*labs.environment, f"{reserving.FOLDER_VARIABLE}={RESERVATIONS.absolute()}"))
     codes = run(labs, others, sys.argv[1:])
-    print(closing_line())
+    print(closing_lines())
     return exit_code(codes)
 
 
