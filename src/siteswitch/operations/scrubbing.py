@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass, field
@@ -20,6 +21,8 @@ from siteswitch.runtime.tasks import regardless
 from siteswitch.scrub.pace import AFTER_FAILOVER, URGENT, give_way
 from siteswitch.site import Site
 from siteswitch.site.auditors import ask_auditor
+
+log = logging.getLogger(__name__)
 
 _FINISHED = "finished"
 _STEP_S = 24 * 3600.0
@@ -73,6 +76,7 @@ class Walks:
                 self.cursors[f"scrub {of}"] = str(self.total(of) + bodies)
             self.found.update(coverage.found)
             await self.after_step()
+        log.info("cell %d: comparison finished (%s)", call.part, name)
 
 
 async def repair_dangling(site: Site, operation: str) -> None:

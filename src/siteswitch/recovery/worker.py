@@ -4,6 +4,7 @@ Any auditor can work for any cell. If none answers, the caller does the work its
 """
 
 import asyncio
+import logging
 import secrets
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -17,6 +18,8 @@ from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS, Fault, in_plain_words
 from siteswitch.site import Site
 from siteswitch.site.auditors import Auditors
+
+log = logging.getLogger(__name__)
 
 _POLL_S = 0.25
 _ANSWER_S = 4.0
@@ -69,6 +72,8 @@ class CellWorker:
             tally.obstacle = in_plain_words(error)
         else:
             tally.finished, tally.obstacle = True, ""
+            if tally.done or not isinstance(call.task, Repair):
+                log.info("cell %d: %s finished", call.share.cell, type(call.task).__name__.lower())
 
     async def _drop_once_unasked(self, attempt: str) -> None:
         while (left_s := self._jobs[attempt].asked_at + _UNASKED_S - clock.now()) > 0:
