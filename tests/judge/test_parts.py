@@ -9,6 +9,7 @@ import pytest
 from markdown_it import MarkdownIt
 
 from siteswitch_lab import seed
+from siteswitch_lab.bench.service import service_figures
 from siteswitch_lab.judge import bodies, record
 from siteswitch_lab.judge.pauses import Pauses, around_faults
 from siteswitch_lab.judge.record import NO_VERSION, SEED, UNTRACED, Call, RecordError, Step
@@ -83,6 +84,20 @@ def test_a_batch_of_bodies_compresses_no_better_than_real_ones():
     files = b"".join(bodies.file_bytes("File-1", write) for write in range(1, 200))
     assert 1.8 < len(pages) / len(lzma.compress(pages)) < 4
     assert len(zlib.compress(files)) > 0.99 * len(files) < len(lzma.compress(files))
+
+
+def test_a_write_is_served_by_any_of_its_tries_and_only_waiting_makes_a_gap():
+    def put(write, start, end, status=200, **fields):
+        return Call("PUT", "page", "Page-1", "east", start=start, end=end, status=status, write=write, **fields)
+
+    resent = [put(2, 10, 10.5, 503), put(3, 11, 11.1, 503), put(2, 11.5, 12, attempt=1)]
+    rare = [put(4, 0, 0.25, expects=1), put(5, 20, 20.5, 412, expects=1)]
+    assert service_figures([put(1, 0, 0.1), *resent, *rare]) == {
+        "writes_unserved": 1,
+        "slowest_write_seconds": 2,
+        "worst_gap_seconds": {"conditional page": 0.5, "page": 2},
+    }
+    assert service_figures([put(1, 0, 0.1), put(2, 1, 4, 0)])["worst_gap_seconds"] == {"page": 3}
 
 
 def test_the_heavy_load_has_real_sizes_and_fills_three_fifths_of_its_link():

@@ -21,13 +21,13 @@ from siteswitch_lab.judge.pauses import Span, gaps, kind_of
 from siteswitch_lab.judge.record import Call, Record, Step
 from siteswitch_lab.judge.trial import Trial
 from siteswitch_lab.judge.verdicts import PLANNED
-from siteswitch_lab.judge.worker import PROMPT_RESENDS
 from siteswitch_lab.judge.workload import named_load
 from siteswitch_lab.plan import SITE_ROLES, Node
 from siteswitch_lab.processes import is_paused
 from siteswitch_lab.servers import server_for
 from siteswitch_lab.servers.patroni import Patroni
 
+PROMPT_RESENDS = 20
 ROLES = (*SITE_ROLES, "replica", "relay", "etcd", "witness")
 FAULTS = ("killed", "frozen", "slow")
 _STOPS = {"slow": (0.45, 0.05), "hiccups": (0.3, 0.7)}
@@ -121,7 +121,7 @@ def death(
 
     # With fewer uploads and deletes, the spaces between them would be measured as gaps.
     mix = {"file_share": 0.15, "delete_share": 0.15, "reads_per_write": 2.5, "stray_share": 0}
-    workload = named_load(load, pages, pages // 10, rate, idempotent_share=1, resends_promptly=True, **mix)
+    workload = named_load(load, pages, pages // 10, rate, idempotent_share=1, prompt_resends=PROMPT_RESENDS, **mix)
     untested = {None: NO_MOVE, "switch": NO_FAILOVER, "failover": (PLANNED,)}[move]
     return Benchmark(workload, script, figures, untested, lab_options={"shards": 2, "cells": True, "relays": 2})
 

@@ -2,7 +2,8 @@
 
 import time
 from bisect import bisect
-from contextlib import suppress
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext, suppress
 
 import click
 
@@ -17,6 +18,8 @@ from siteswitch_lab.bench.base import (
     spread,
 )
 from siteswitch_lab.bench.patroni import switchover_pauses
+from siteswitch_lab.bench.service import service_figures
+from siteswitch_lab.bench.slow_syncs import SlowSyncs
 from siteswitch_lab.drills.base import NO_FAILOVER
 from siteswitch_lab.judge.options import Finite
 from siteswitch_lab.judge.pauses import Pauses
@@ -26,6 +29,7 @@ from siteswitch_lab.judge.workload import named_load
 
 AFTERMATH_SECONDS = 2.0  # A gap this soon after the command has returned is still the switch's.
 WARM_UP_SECONDS = 5
+SWITCHES_IN_A_ROUND = 5  # In a troubled run, the last two of them overlap.
 
 
 @benchmark
@@ -33,13 +37,21 @@ WARM_UP_SECONDS = 5
 @click.option("--apart-s", type=Finite(4, 60), default=5.0, show_default=True, help="Steady load between switches.")
 @pages_to_edit
 @click.option("--patroni/--no-patroni", default=True, help="Then measure as many of Patroni's switchovers.")
-def pause(load: str, rate: float, switches: int, apart_s: float, pages: int, patroni: bool) -> Benchmark:
+@click.option("--troubled", is_flag=True, help="Add spells of slow syncs, and orders that come during a switch.")
+def pause(
+    load: str, rate: float, switches: int, apart_s: float, pages: int, patroni: bool, troubled: bool
+) -> Benchmark:
     """Switch back and forth under load, and measure each write pause. The load's lags end as each command is given."""
 
     def script(trial: Trial) -> Figures:
-        with trial.load():
+        rounds, rest = divmod(switches, SWITCHES_IN_A_ROUND) if troubled else (0, switches)
+        with trial.load(), SlowSyncs(trial.lab.folder.path) if troubled else nullcontext():
             time.sleep(WARM_UP_SECONDS)
-            switch_to_and_fro(trial, switches, apart_s)
+            for _ in range(rounds):
+                switch_to_and_fro(trial, SWITCHES_IN_A_ROUND - 2, apart_s)
+                _switch_and_order_the_way_back(trial)
+                time.sleep(apart_s)
+            switch_to_and_fro(trial, rest, apart_s)
         if not patroni:
             return {}
         trial.settle(drained=True)
@@ -58,6 +70,20 @@ def switch_to_and_fro(trial: Trial, switches: int, apart_s: float) -> None:
         trial.draw_lags()
         # A fixed wait would meet the lags, and every timer of the harness, at the same point each time.
         time.sleep(apart_s - AFTERMATH_SECONDS + trial.dice.uniform(-1, 1))
+
+
+def _switch_and_order_the_way_back(trial: Trial) -> None:
+    home, away = trial.writer, trial.standby
+    trial.lift_lags()
+    with ThreadPoolExecutor(1) as background, suppress(StuckError):
+        there = background.submit(trial.command, "switch", "--to", away)
+        trial.wait_for_operation(there.done)
+        back = trial.command("switch", "--to", home)
+        for step in (there.result(), back):
+            trial.require(step, "done", "aborted")
+    trial.writer = trial.status()["writer"] or trial.writer
+    trial.expect(trial.writer == home or back.result.get("outcome") != "done", "the newer order decides the writer")
+    trial.draw_lags()
 
 
 def switch_figures(record: Record) -> Figures:
@@ -87,6 +113,7 @@ def switch_figures(record: Record) -> Figures:
         ),
         "latency_during_switches_ms": latency_ms(during),
         "steady_latency_ms": latency_ms([call for start, end in before for call in writes if start <= call.end < end]),
+        **service_figures(record.calls),
     }
 
 

@@ -62,13 +62,13 @@ async def _never_resend(request: aiohttp.ClientRequest, handler: aiohttp.ClientH
 
 
 class Client:
-    def __init__(self, target: Target) -> None:
+    def __init__(self, target: Target, patience_seconds: float = TIMEOUT_SECONDS) -> None:
         self._target = target
         self._next_url = {site: itertools.cycle(random.sample(urls, len(urls))) for site, urls in target.urls.items()}
         self._site_at = {URL(url).origin(): site for site, urls in target.urls.items() for url in urls}
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0),
-            timeout=aiohttp.ClientTimeout(total=TIMEOUT_SECONDS),
+            timeout=aiohttp.ClientTimeout(total=patience_seconds),
             # Without this, a balancer would send all reads from this address to the writer.
             headers={"Sec-Fetch-Site": "same-origin"} if target.balancers else None,
             cookie_jar=aiohttp.DummyCookieJar(),

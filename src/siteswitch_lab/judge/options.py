@@ -51,7 +51,8 @@ load = click.option(
     type=click.Choice(list(LOADS)),
     default="standard",
     show_default=True,
-    help="The rough load has varied sizes, conditions and lagging stores. The heavy one adds real sizes and a cap.",
+    help="The rough load has varied sizes, conditions and lagging stores. The heavy one adds real sizes and a cap. "
+    "The peak one has real sizes, many reads and impatient clients.",
 )
 
 

@@ -20,11 +20,11 @@ READ_BACK_SHARE = 0.1
 HTML_SHARE = 0.2
 NEEDLESS_RESEND_SHARE = 0.2
 MAX_RESENDS = 3
-PROMPT_RESENDS, PROMPT_RESEND_SECONDS = 20, 0.2
+PROMPT_RESEND_SECONDS = 0.2
 
 
-async def _waited_to_try_again(call: Call) -> bool:
-    if again := not (call.acknowledged or 400 <= call.status < 500) and call.attempt < PROMPT_RESENDS:
+async def _waited_to_try_again(call: Call, resends: int) -> bool:
+    if again := not (call.acknowledged or 400 <= call.status < 500) and call.attempt < resends:
         await asyncio.sleep(PROMPT_RESEND_SECONDS)
     return again
 
@@ -34,7 +34,7 @@ class Worker:
         self._target, self._workload, self._count, self._path = target, workload, count, path
         self._choose = Chooser(workload, index, count)
         self._offset = index / count
-        self._client = Client(target)
+        self._client = Client(target, workload.patience_seconds)
         self._writer, self._epoch = writer, 0
         self._last_write = bodies.fresh_write()
         self._versions: dict[Key, int] = {}
@@ -93,8 +93,8 @@ class Worker:
                 await self._after_acknowledgement(call)
             unanswered = not call.acknowledged and (unanswered or not call.refused)
             again = unanswered or (call.acknowledged and choose.chance(NEEDLESS_RESEND_SHARE))
-            if workload.resends_promptly:
-                again = await _waited_to_try_again(call)
+            if workload.prompt_resends:
+                again = await _waited_to_try_again(call, workload.prompt_resends)
             else:
                 again = idempotent and again and call.attempt < MAX_RESENDS and await self._waited_to_resend()
             if not (idempotent and again):
@@ -127,7 +127,7 @@ class Worker:
             self._versions[key] = call.version
         elif call.status == 404:
             self._versions.pop(key, None)
-        elif self._workload.resends_promptly and await _waited_to_try_again(call):
+        elif await _waited_to_try_again(call, self._workload.prompt_resends):
             await self._read(key, site, attempt + 1)
 
     async def _send(self, call: Call, request: Callable[[Call], Coroutine[Any, Any, None]]) -> None:

@@ -9,6 +9,7 @@ from statistics import NormalDist
 from typing import Any, Literal
 
 from siteswitch_lab.judge.bodies import FILE_BYTES, PAGE_BYTES
+from siteswitch_lab.judge.client import TIMEOUT_SECONDS
 from siteswitch_lab.judge.record import Key, Kind
 from siteswitch_lab.judge.zipf import Zipf
 
@@ -54,7 +55,8 @@ class Workload:
     zipf: float | None = 0.8  # None: each key is written once, in order.
     conditional_share: float = 0.0
     idempotent_share: float = 0.0  # These are resent when unanswered, and sometimes when acknowledged.
-    resends_promptly: bool = False  # Those, and reads, are instead resent at once whenever they fail.
+    prompt_resends: int = 0  # Above 0, those and reads are instead resent at once when they fail, so many times.
+    patience_seconds: float = TIMEOUT_SECONDS
     stray_share: float = 0.05  # Sent to the site that the client does not believe to be the writer.
     max_seconds: float = 1800
     max_writes: int = 4_000_000
@@ -98,7 +100,10 @@ _HEAVY = replace(
     file_share=0.02,
     file_read_share=0.4,
 )
-LOADS = {"standard": _STANDARD, "rough": _ROUGH, "heavy": _HEAVY}
+_PEAK = replace(
+    _HEAVY, writes_per_second=600, reads_per_write=4, idempotent_share=0.5, prompt_resends=2, patience_seconds=5
+)
+LOADS = {"standard": _STANDARD, "rough": _ROUGH, "heavy": _HEAVY, "peak": _PEAK}
 
 
 def named_load(name: str, pages: int, files: int, rate: float, **changes: Any) -> Workload:
