@@ -21,7 +21,6 @@ from siteswitch_lab.judge.workload import Workload
 from siteswitch_lab.plan import cores
 from siteswitch_lab.processes import allow_many_files
 
-WRITES_PER_PROCESS = 500
 BYTES_PER_PROCESS = 8 << 20  # A second, as `Workload.bytes_per_second` counts them.
 KEYS_PER_PROCESS = 10_000
 SWEEP_WIDTH = 32
@@ -54,9 +53,8 @@ def _work(
 @contextmanager
 def generate(target: Target, workload: Workload, writer: str, stem: Path) -> Iterator[None]:
     """Keep the load on for the length of the block. On leaving it, every request has ended and is on disk."""
-    count = _processes(
-        target, max(workload.writes_per_second / WRITES_PER_PROCESS, workload.bytes_per_second / BYTES_PER_PROCESS)
-    )
+    for_writes = workload.writes_per_second / workload.writes_per_process
+    count = _processes(target, max(for_writes, workload.bytes_per_second / BYTES_PER_PROCESS))
     pipes, processes = [], []
     try:
         for index in range(count):

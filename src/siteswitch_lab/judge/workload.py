@@ -58,6 +58,7 @@ class Workload:
     prompt_resends: int = 0  # Above 0, those and reads are instead resent at once when they fail, so many times.
     patience_seconds: float = TIMEOUT_SECONDS
     stray_share: float = 0.05  # Sent to the site that the client does not believe to be the writer.
+    writes_per_process: float = 500  # What one of the clients' processes can send, with the reads that go with them.
     max_seconds: float = 1800
     max_writes: int = 4_000_000
     seed: int = 0
@@ -101,7 +102,14 @@ _HEAVY = replace(
     file_read_share=0.4,
 )
 _PEAK = replace(
-    _HEAVY, writes_per_second=600, reads_per_write=4, idempotent_share=0.5, prompt_resends=2, patience_seconds=5
+    _HEAVY,
+    writes_per_second=600,
+    writes_per_process=75,
+    reads_per_write=4,
+    file_read_share=0.02,
+    idempotent_share=0.5,
+    prompt_resends=2,
+    patience_seconds=5,
 )
 LOADS = {"standard": _STANDARD, "rough": _ROUGH, "heavy": _HEAVY, "peak": _PEAK}
 
