@@ -12,7 +12,7 @@ from steps import FILE, PAGE, refuse, until, write
 
 from siteswitch.guard import Condition, Unavailable
 from siteswitch.protocol.operations import Failover, Reconcile, Rejoin
-from siteswitch.recovery.promote import Promotion
+from siteswitch.recovery import worker
 from siteswitch_lab.simulation.clients import PAGES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
@@ -40,15 +40,15 @@ async def lose_writes_above_collected_ones(writer, world, clients, faults, opera
     world.kill(f"{writer}-auditor-0")  # It remembers entries that the keepers have collected.
     world.start(f"{writer}-auditor-0")
     down = (other, "witness") if writer == "east" else (other,)
-    promote = Promotion.run
+    promote = worker.promote
 
-    async def restore_first(promotion):
+    async def restore_first(*work):
         """A failover refuses a standby that is in this state already."""
         if not rows.restores:
             rows.restore(backup)
-        await promote(promotion)
+        await promote(*work)
 
-    with faults.stopped(*down), mock.patch.object(Promotion, "run", restore_first):
+    with faults.stopped(*down), mock.patch.object(worker, "promote", restore_first):
         await operator.order(Failover(writer, confirm_down=down, accept_missed_deletes=True))
         assert {loss.intent.key for loss in rows.tables.losses.values()} >= {PAGE, EDITED}
         assert rows.tables.losses.keys().isdisjoint(beneath)

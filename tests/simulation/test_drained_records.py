@@ -17,7 +17,7 @@ async def switch_past_an_upheld_delete(world, clients, faults, operator):
     deleted = await write(clients, PAGE) + 1
     await asyncio.sleep(3)
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(follower, "apply_tombstones", refuse)
+        patch.setattr(follower.LaneApplier, "_apply_tombstones", refuse)
         site = world.services["east-controller-0"]._site
         await world.ask("east-controller-0", uphold(site, [Intent(PAGE, deleted, deleted=True)]), 5)
         assert (await operator.order(Switch("west"))).writer == "west"

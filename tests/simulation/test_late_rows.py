@@ -6,18 +6,18 @@ import contextlib
 from steps import PAGE, lines, until, write
 
 from siteswitch.protocol.operations import Failover
-from siteswitch.recovery.promote import Promotion
+from siteswitch.recovery import worker
 from siteswitch.replication.backlog import Backlog
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
 
 
 async def deliver_a_later_row_just_before_the_promotion(world, clients, faults, operator):
-    [rows], promote, look = world.storage.sites["west"].rows, Promotion.run, Backlog._look_for_rows
+    [rows], promote, look = world.storage.sites["west"].rows, worker.promote, Backlog._look_for_rows
 
-    async def late(self):
+    async def late(*work):
         await asyncio.sleep(4)
-        await promote(self)
+        await promote(*work)
 
     async def slow(self, intents):
         """The follower's look is under way as the epoch opens, so it has yet to give way to the promotion."""
@@ -25,7 +25,7 @@ async def deliver_a_later_row_just_before_the_promotion(world, clients, faults, 
         await journal.changed.until(lambda: journal.state.writer == self._site.name, 30)
         return found
 
-    Promotion.run, Backlog._look_for_rows = late, slow  # The script has a process of its own.
+    worker.promote, Backlog._look_for_rows = late, slow  # The script has a process of its own.
     with faults.lagging("rows", 30), contextlib.ExitStack() as disaster:
         await write(clients, PAGE)
         await asyncio.sleep(10)

@@ -71,13 +71,13 @@ def no_lease_expiry(patch):
 
 
 def no_tombstones_on_failover(patch):
-    take = Promotion._take
+    take = Promotion._take_out_lost
 
-    def skip_deletes(self, batch, **options):
+    def skip_deletes(self, batch):
         batch.committed = [intent for intent in batch.committed if not intent.deleted]
-        return take(self, batch, **options)
+        return take(self, batch)
 
-    patch(Promotion, "_take", skip_deletes)
+    patch(Promotion, "_take_out_lost", skip_deletes)
 
 
 def no_digest_check(patch):

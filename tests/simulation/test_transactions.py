@@ -10,7 +10,7 @@ import pytest
 from steps import holds, refuse, until
 
 from siteswitch.adoption.connections import carrying
-from siteswitch.adoption.following.transactions import apply_transactions, share_keys
+from siteswitch.adoption.following.transactions import share_keys
 from siteswitch.auditor import auditor
 from siteswitch.guard import Refused, WrongSite
 from siteswitch.journal import chain
@@ -21,6 +21,7 @@ from siteswitch.protocol.ledger import Ledger
 from siteswitch.protocol.messages.scribes import NoteTables
 from siteswitch.protocol.operations import Failover, Reconcile, Rejoin, Switch
 from siteswitch.replication import backlog, follower
+from siteswitch.replication.applier import Applier
 from siteswitch.replication.rows import settle_absent_rows
 from siteswitch.scribe.approach import Approaching
 from siteswitch.scribe.term import Term
@@ -67,13 +68,13 @@ def test_a_move_brings_every_acknowledged_transaction_without_the_auditors(move,
         assert [finding for finding in world.storage.sites["west"].findings() if finding.key[0] == KIND] == []
         moved.append(True)
 
-    async def only_after_the_move(site, *rest):
-        while site.name == "west" and not moved:
+    async def only_after_the_move(lane, batch):
+        while lane._site.name == "west" and not moved:
             await asyncio.sleep(0.1)
-        return await apply_transactions(site, *rest)
+        return await Applier._apply_transactions(lane, batch)
 
     moved = []
-    monkeypatch.setattr(follower, "apply_transactions", only_after_the_move)
+    monkeypatch.setattr(follower.LaneApplier, "_apply_transactions", only_after_the_move)
     monkeypatch.setattr(chain, "_PAGE_ENTRIES", 1)
     run(script)
 
@@ -330,12 +331,12 @@ def test_a_follower_that_wakes_late_copies_no_row_ahead_of_its_transaction(monke
         await world.ask("west-auditor-0", settle_absent_rows(site, site.stores.cells[0], missed, with_peer=True), 5)
         assert shows(world, "west", later) == [False, False]
 
-    async def noting_the_site(site, *rest):
-        sites[site.name] = site
-        return await apply_transactions(site, *rest)
+    async def noting_the_site(lane, batch):
+        sites[lane._site.name] = lane._site
+        return await Applier._apply_transactions(lane, batch)
 
     sites = {}
-    monkeypatch.setattr(follower, "apply_transactions", noting_the_site)
+    monkeypatch.setattr(follower.LaneApplier, "_apply_transactions", noting_the_site)
     run(script, revisions=1)
 
 
@@ -459,7 +460,7 @@ def test_a_standby_that_was_just_restored_gets_no_transaction_without_an_earlier
             if move:  # It then applies both transactions itself, each in its own batch.
                 held.setattr(chain, "_PAGE_ENTRIES", 1)
                 held.setattr(Feed, "recall", lambda _, since, *__: asyncio.sleep(0, ([], Ledger(since))))
-                held.setattr(follower, "apply_transactions", refuse)
+                held.setattr(follower.LaneApplier, "_apply_transactions", refuse)
             await asyncio.sleep(1)
             backup, apply_whole, west.apply_whole = copy.deepcopy(west.tables), west.apply_whole, restoring_once
             earlier = await transact(world, WEB, ["row-0"])
@@ -672,13 +673,13 @@ def test_status_counts_the_rows_that_the_standby_has_yet_to_apply_but_none_as_at
         await asyncio.sleep(1)
         assert await figures() == (0, 0)
 
-    async def only_once_released(site, *rest):
-        while site.name == "west" and not released:
+    async def only_once_released(lane, batch):
+        while lane._site.name == "west" and not released:
             await asyncio.sleep(0.1)
-        return await apply_transactions(site, *rest)
+        return await Applier._apply_transactions(lane, batch)
 
     released = []
-    monkeypatch.setattr(follower, "apply_transactions", only_once_released)
+    monkeypatch.setattr(follower.LaneApplier, "_apply_transactions", only_once_released)
     run(script)
 
 

@@ -9,11 +9,9 @@ import asyncio
 import logging
 import math
 from collections import Counter
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from dataclasses import replace
-from functools import partial
 
-from siteswitch.adoption.following.transactions import apply_transactions
 from siteswitch.protocol.journal import Intent, Lane, Store, whole_through
 from siteswitch.protocol.ledger import Batch, Ledger
 from siteswitch.protocol.messages.moves import Amount, Reach, Reached
@@ -22,9 +20,9 @@ from siteswitch.protocol.messages.transfers import Copied
 from siteswitch.protocol.naming import shard_name
 from siteswitch.protocol.trust import Trust
 from siteswitch.protocol.versions import Version
+from siteswitch.replication.applier import Applier
 from siteswitch.replication.backlog import Backlogs
 from siteswitch.replication.one_life import Restarted
-from siteswitch.replication.tombstones import apply_tombstones, evictions_of, objects_of, undo_deletes
 from siteswitch.replication.trust import watch
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
@@ -32,7 +30,7 @@ from siteswitch.runtime.retry import persist, repeat
 from siteswitch.runtime.tasks import Signal, Tasks, together
 from siteswitch.site import Site
 from siteswitch.stores.base import StoreError
-from siteswitch.stores.sharded import cache_name
+from siteswitch.stores.cell import Cell
 
 log = logging.getLogger(__name__)
 ANSWER_S = 0.25
@@ -75,36 +73,72 @@ class Drains:
             self._running.pop(name).tasks.cancel()
 
 
+class DrainApplier(Applier):
+    """It waits for every write, and tries each step again until the store takes it."""
+
+    def __init__(self, site: Site, cell: Cell, life: str, marks: Mapping[Lane, Version], tasks: Tasks) -> None:
+        super().__init__(site, cell, life, marks)
+        self.backlogs, self.verified = Backlogs(site, tasks, _POLL_S), Amount()
+        self.refused = False
+        """The database has refused a transaction. No later one may be applied then, and no proof holds."""
+        self.waiting_for: Counter[str] = Counter()
+        """How many batches each store is holding up."""
+        self.slowest_s: dict[str, float] = {}
+
+    @property
+    def behind(self) -> int:
+        return sum(len(batch.committed) + len(batch.transactions) for batch in self.pending.values())
+
+    def report(self, done: bool, doubt: str) -> Reached:
+        left = Amount.of(intent for batch in self.pending.values() for intent in batch.committed)
+        return Reached(done, doubt, self.verified, left, list(+self.waiting_for), self.slowest_s, self.failed_caches)
+
+    async def _step(self, lane: Lane, work: Callable[[], Awaitable[object]]) -> None:
+        self.waiting_for[lane] += 1
+        started = clock.now()
+        try:
+            await persist(work, math.inf)
+        finally:
+            self.waiting_for[lane] -= 1
+        self.slowest_s[lane] = max(self.slowest_s.get(lane, 0), round(clock.now() - started, 3))
+
+    async def _apply_transactions(self, batch: Batch) -> None:
+        try:
+            if not self.refused:
+                await super()._apply_transactions(batch)
+        except Restarted:
+            self.refused = True
+
+    async def _supply(self, store: Copied, writes: list[Intent], batch: Batch) -> None:
+        await self.backlogs.ensure(store, writes, self._site.journal.age_s(batch))
+
+    async def _supply_adopted(self, rows: list[Intent], batch: Batch) -> None:
+        await self.backlogs.ensure_adopted(rows, self._life)
+
+    def _note_applied(self, batch: Batch) -> None:
+        self.verified += Amount.of(batch.committed)
+
+
 class Drain:
     def __init__(self, site: Site, share: Share) -> None:
         self._site, self._share, self._cell = site, share, site.stores.cells[share.cell]
-        self._leads = share.cell == share.part == 0
-        """It also answers for the adopted tables."""
         self.tasks, self.asked_at = Tasks(), clock.now()
         self._first_look: dict[Store, Trust] = {}
         """At the cell's stores, before anything was checked. The proof holds only for those incarnations."""
-        self._marks: dict[Lane, Version] = {}
-        self._refused = False
-        """The database has refused a transaction. No later one may be applied then, and no proof holds."""
+        self._applier: DrainApplier | None = None
         self._changed = Signal()
-        self._in_order = asyncio.Lock()
-        self._pending: dict[int, Batch] = {}
         self._ledger = Ledger(0)
         self._wanted: tuple[Version, bool] = 0, False
         self._proof: asyncio.Task[str] | None = None
-        self._backlogs = Backlogs(site, self.tasks, _POLL_S)
-        self._verified = Amount()
-        self._failed_caches: set[str] = set()
-        self._waiting_for: Counter[str] = Counter()
-        """How many batches each store is holding up."""
-        self._slowest_s: dict[str, float] = {}
         self._reading = self.tasks.spawn(repeat("draining", self._follow, 0))
 
     async def reach(self, version: Version, *, final: bool) -> Reached:
         """A final proof is checked again at each call, since it may have to wait long for another cell's."""
         self.asked_at = clock.now()
         if not self._proof or self._wanted != (version, final):
-            self._wanted, self._slowest_s = (version, final), {}
+            self._wanted = version, final
+            if self._applier:
+                self._applier.slowest_s = {}
             self._proof = self.tasks.spawn(self._prove(version, final))
             self._changed.notify()
         await asyncio.wait([proof := self._proof], timeout=ANSWER_S)
@@ -112,49 +146,41 @@ class Drain:
         if proof.done() and (final or not ended) and proof is self._proof:
             self._proof = None
         doubt = proof.result() if ended else ""
-        return Reached(
-            ended and not doubt,
-            doubt,
-            self._verified,
-            Amount.of(intent for batch in self._pending.values() for intent in batch.committed),
-            list(+self._waiting_for),
-            self._slowest_s,
-            self._failed_caches,
-        )
+        if not self._applier:
+            return Reached(False, "", Amount(), Amount(), [], {}, set())
+        return self._applier.report(ended and not doubt, doubt)
 
     async def _prove(self, version: Version, final: bool) -> str:
         """Waits until every write that was known to be committed at this entry is here. Returns any doubt of that."""
-
-        def reached() -> bool:
-            read = self._first_look and self._ledger.read >= version
-            return bool(read) and all(batch.since >= version for batch in self._pending.values())
-
-        while not await self._changed.until(reached, math.inf):
+        while not (applier := self._applier):
+            await self._changed.until(lambda: self._applier, math.inf)
+        while not await applier.changed.until(lambda: applier.has_reached(version), math.inf):
             pass
         if final:
             self._reading.cancel()
-            if self._ledger.read != version or self._ledger.open or self._pending:
+            if self._ledger.read != version or self._ledger.open or applier.pending:
                 return f"{self._site.peer_name} opened a later epoch first"
         try:
-            doubt, flaw = await together([self._doubt(), self._flaw()])
+            doubt, flaw = await together([self._doubt(applier), self._flaw()])
         except FAULTS as error:
             return str(error) or f"{self._site.name}'s stores did not answer"
         return doubt or (flaw if final else "")
 
-    async def _doubt(self) -> str:
+    async def _doubt(self, applier: DrainApplier) -> str:
         """Why what has been checked may not be here any more."""
         for store, trust in (await watch.look(self._site, self._cell, _SILENT_STORE_S)).items():
-            if (store == "rows" and self._refused) or not trust.continues(self._first_look[store]):
+            if (store == "rows" and applier.refused) or not trust.continues(self._first_look[store]):
                 # A body store gives no sign of a restart, so its silence counts as one.
                 what = "database has restarted" if store == "rows" else f"store for {store} fell silent or went back"
                 return f"{self._site.name}'s {what}, and may have lost writes that had been checked"
         return ""
 
     async def _flaw(self) -> str:
-        flaw = await self._site.stores.flaw() if self._leads else ""
+        """The first share also answers for the adopted tables."""
+        flaw = await self._site.stores.flaw() if self._share.cell == self._share.part == 0 else ""
         return flaw and f"at {self._site.name}, {flaw}"
 
-    async def _begin(self) -> None:
+    async def _begin(self) -> DrainApplier:
         """From as far as the cell's stores can be trusted."""
         site = self._site
         look = await watch.look(site, self._cell)
@@ -162,76 +188,24 @@ class Drain:
         marks |= {store: look[store].through or 0 for store in self._cell.bodies}
         if look["rows"].through is None or whole_through(marks) < site.journal.tip.start:
             raise StoreError(f"the stores of {shard_name(self._cell.index)} are silent, or are being copied in full")
-        if marks["cache"] < site.journal.tip.start:
-            self._failed_caches = {cache_name(index) for index in range(len(site.stores.caches))}
-        self._first_look, self._marks = look, marks
+        self._first_look = look
+        return DrainApplier(site, self._cell, look["rows"].state.incarnation, marks, self.tasks)
 
     async def _follow(self) -> None:
-        journal = self._site.journal
-        if not self._first_look:
-            await self._begin()
-        self._ledger = Ledger(max(journal.tip.start, min(self._marks.values())))
+        self._applier = applier = self._applier or await self._begin()
+        self._ledger = Ledger(max(self._site.journal.tip.start, min(applier.marks.values())))
         self._changed.notify()
-        async for whole in journal.follow(self._ledger, pace_s=_POLL_S, unsafe=True):
-            batch = self._own_part(whole)
-            if batch.committed or batch.losses or batch.transactions or batch.upheld or batch.state:
-                self._pending[id(batch)] = batch
-                await persist(partial(undo_deletes, self._site, batch), math.inf)
-                self.tasks.spawn(self._verify(batch))
-            self._backlogs.forget(batch.refused)
-            if self._ledger.read >= journal.tip.last and self._behind < _PREFETCH_BEHIND:
-                files = (i for i in self._ledger.open.values() if i.body and i.body.store == "blobs")
-                self._backlogs.expect(intent for intent in files if self._share.has(intent.key))
-            self._changed.notify()
-            await self._changed.until(lambda: self._behind < _MAX_BEHIND and len(self._pending) < _MAX_BATCHES, 3600)
-            await self._changed.until(lambda: self._ledger.read < self._wanted[0], _GATHER_S)
+        await applier.run(self._batches(applier), self._share, self._ledger.read, _MAX_BATCHES)
 
-    def _own_part(self, batch: Batch) -> Batch:
-        """No range is voided on the word of an opening that is not safe."""
-        voids = batch.state and batch.state.voids and batch.state.opened <= self._site.journal.tip.safe
-        transactions = batch.transactions if self._leads else []
-        return replace(batch.of_keys(self._share.has), transactions=transactions, state=batch.state if voids else None)
-
-    @property
-    def _behind(self) -> int:
-        return sum(len(batch.committed) + len(batch.transactions) for batch in self._pending.values())
-
-    async def _verify(self, batch: Batch) -> None:
-        if batch.transactions:
-            async with self._in_order:
-                await self._wait_for("rows", partial(self._transactions, batch))
-        bodies = (self._wait_for(store, partial(self._ensure, store, batch)) for store in self._cell.bodies)
-        await together([self._rows_and_cache(batch), *bodies])
-        del self._pending[id(batch)]
-        self._verified += Amount.of(batch.committed)
-        self._changed.notify()
-
-    async def _wait_for(self, store: str, work: Callable[[], Awaitable[object]]) -> None:
-        self._waiting_for[store] += 1
-        started = clock.now()
-        await persist(work, math.inf)
-        self._slowest_s[store] = max(self._slowest_s.get(store, 0), round(clock.now() - started, 3))
-        self._waiting_for[store] -= 1
-
-    def _above(self, lane: Lane, batch: Batch) -> list[Intent]:
-        return [intent for intent in batch.committed if intent.version > self._marks[lane]]
-
-    async def _ensure(self, store: Copied, batch: Batch) -> None:
-        await self._backlogs.ensure(store, self._above(store, batch), self._site.journal.age_s(batch))
-
-    async def _transactions(self, batch: Batch) -> None:
-        if self._refused:
-            return
-        life = self._first_look["rows"].state.incarnation
-        try:
-            lacking = await apply_transactions(self._site, batch.transactions, life, self._marks["rows"])
-            await self._backlogs.ensure_adopted(lacking, life)
-        except Restarted:
-            self._refused = True
-
-    async def _rows_and_cache(self, batch: Batch) -> None:
-        stores, deletes = self._site.stores, replace(batch, committed=self._above("tombstones", batch), refused=[])
-        tombstones = self._wait_for("tombstones", partial(apply_tombstones, self._site, deletes, [self._cell]))
-        await together([tombstones, self._wait_for("rows", partial(self._ensure, "rows", batch))])
-        stale = objects_of(self._above("cache", batch)) + evictions_of(batch)
-        await self._wait_for("cache", partial(stores.evict, stale, self._failed_caches))
+    async def _batches(self, applier: DrainApplier) -> AsyncIterator[Batch]:
+        """An opening or a refusal that is not safe may yet be voided, so nothing is removed on its word."""
+        journal, ledger = self._site.journal, self._ledger
+        async for batch in journal.follow(ledger, pace_s=_POLL_S, unsafe=True):
+            state = batch.state if batch.state and batch.state.opened <= journal.tip.safe else None
+            yield replace(batch, refused=[], state=state)
+            applier.backlogs.forget(batch.refused)
+            if ledger.read >= journal.tip.last and applier.behind < _PREFETCH_BEHIND:
+                files = (i for i in ledger.open.values() if i.body and i.body.store == "blobs")
+                applier.backlogs.expect(intent for intent in files if self._share.has(intent.key))
+            await applier.changed.until(lambda: applier.behind < _MAX_BEHIND, 3600)
+            await self._changed.until(lambda: ledger.read < self._wanted[0], _GATHER_S)

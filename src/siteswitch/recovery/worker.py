@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 
 from siteswitch.guard.errors import WrongSite
 from siteswitch.protocol.messages.recovery import Promote, Repair, Report, Share, Tally, Task, Vouch, Work
-from siteswitch.recovery.promote import Promotion
+from siteswitch.recovery.promote import promote
 from siteswitch.recovery.repair.cell import repair_share
 from siteswitch.recovery.report.cell import report_share, vouch
 from siteswitch.runtime import clock
@@ -61,7 +61,7 @@ class CellWorker:
         try:
             match call.task:
                 case Promote():
-                    await Promotion(self._site, call.attempt, call.share, call.task, tally).run()
+                    await promote(self._site, call.attempt, call.share, call.task, tally)
                 case Report():
                     await report_share(self._site, call.share, call.task, tally)
                 case Vouch():
