@@ -25,6 +25,7 @@ from siteswitch.protocol.versions import Version
 from siteswitch.replication.tombstones import apply_tombstones, evictions_of, objects_of, undo_deletes
 from siteswitch.runtime.tasks import Signal, each_streamed, together
 from siteswitch.site import Site
+from siteswitch.stores.base import StoreError
 from siteswitch.stores.cell import Cell
 from siteswitch.stores.sharded import cache_name
 
@@ -82,7 +83,8 @@ class Applier(ABC):
 
     async def _apply_the_rest(self, batch: Batch) -> None:
         await self._take_out_lost(batch)
-        bodies = (self._fill(store, batch) for store in self._cell.bodies if store in self.marks)
+        needed = dict.fromkeys(intent.body.store for intent in batch.committed if intent.body)
+        bodies = (self._fill(store, batch) for store in needed if store in self.marks)
         await together([self._rows_and_cache(batch), *bodies])
 
     async def _rows_and_cache(self, batch: Batch) -> None:
@@ -97,7 +99,15 @@ class Applier(ABC):
             await self._step("cache", partial(self._site.stores.evict, evictions_of(batch), self.failed_caches))
 
     async def _fill(self, store: Copied, batch: Batch) -> None:
-        await self._step(store, partial(self._supply, store, self._unverified(store, batch), batch))
+        writes = [i for i in self._unverified(store, batch) if store == "rows" or (i.body and i.body.store == store)]
+
+        async def supply() -> None:
+            # A process that has yet to be given this store must not vouch for it.
+            if writes and store != "rows" and store not in self._cell.bodies:
+                raise StoreError(f"this process is not configured with a store for {store}")
+            await self._supply(store, writes, batch)
+
+        await self._step(store, supply)
 
     def _unverified(self, store: Copied, batch: Batch) -> list[Intent]:
         """A write below a store's mark did arrive, and may have been collected since."""
@@ -122,7 +132,7 @@ class Applier(ABC):
 
     @abstractmethod
     async def _supply(self, store: Copied, writes: list[Intent], batch: Batch) -> None:
-        """Step 5. Not all of these writes need have a part in that store."""
+        """Step 5."""
 
     @abstractmethod
     async def _supply_adopted(self, rows: list[Intent], batch: Batch) -> None:
