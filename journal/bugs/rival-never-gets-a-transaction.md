@@ -8,4 +8,4 @@
 
 **Fix.** They are sent while the site is still fenced. The search also reads on until each has its outcome, which a later failover may have recorded.
 
-**Test.** The case `transactions_handed_over_late`, in tests/simulation/test_placed_transactions.py.
+**Test.** The cases `transactions_handed_over_late` and `rows_not_sent_from_the_database_either`, in tests/simulation/test_placed_transactions.py.

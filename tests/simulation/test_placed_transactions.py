@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import copy
+import re
 from functools import partial
 from unittest import mock
 
@@ -124,14 +125,21 @@ async def refuse_at_one_site_what_its_rival_applies(world, clients, faults, oper
     await operator.order(Rejoin("east"))
 
 
-async def apply_a_transaction_in_the_rival_s_void_range(world, clients, faults, operator):
-    """Seen in seed 239. The rival's database takes no version of that range, and the journal is soon collected."""
+async def rejoin_once_collected(world, operator, site, transaction):
+    """The rejoin's steps after the catching up wait until the journal no longer has the transaction."""
 
     async def recall_once_collected(*arguments, recall=rejoin.recall_voided):
-        await until(lambda: world.journal_start() > transaction.revisions[0].version)
+        await until(lambda: world.journal_start() > transaction.revisions[-1].version)
         await asyncio.sleep(2)
         await recall(*arguments)
 
+    await asyncio.sleep(3)
+    with mock.patch.object(rejoin, "recall_voided", recall_once_collected):
+        assert (await operator.order(Rejoin(site))).outcome == "done"
+
+
+async def apply_a_transaction_in_the_rival_s_void_range(world, clients, faults, operator):
+    """Seen in seed 239. The rival's database takes no version of that range, and the journal is soon collected."""
     await operator.order(Switch("west"))
     with faults.stopped("east"):
         await operator.order(Failover("west", confirm_down=("east",)))
@@ -143,9 +151,25 @@ async def apply_a_transaction_in_the_rival_s_void_range(world, clients, faults, 
     with faults.stopped("east"):
         await asyncio.sleep(3)
         await operator.order(Failover("west", confirm_down=("east",)))
-    await asyncio.sleep(3)
-    with mock.patch.object(rejoin, "recall_voided", recall_once_collected):
-        await operator.order(Rejoin("east"))
+    await rejoin_once_collected(world, operator, "east", transaction)
+
+
+async def delete_a_row_in_the_rival_s_void_range(world, clients, faults, operator):
+    """Puts are later sent from the database too. A deleted row reaches the rival from the journal, or never."""
+    with contextlib.ExitStack() as disaster:
+        with faults.stopped("west"):
+            await asyncio.sleep(3)
+            transaction = await transact(world, WEB, ["row-9", "row-1"], deletes=1)
+            disaster.enter_context(faults.stopped("east", "witness"))
+            world.storage.sites["east"].rows[0].outbox = []
+        await asyncio.sleep(3)
+        await operator.order(Failover("west", confirm_down=("east", "witness"), accept_missed_deletes=True))
+        lost_too = contextlib.ExitStack()
+        lost_too.enter_context(faults.stopped("west"))
+    with lost_too:
+        await asyncio.sleep(3)
+        await operator.order(Failover("east", confirm_down=("west", "witness"), accept_missed_deletes=True))
+    await rejoin_once_collected(world, operator, "west", transaction)
 
 
 async def restore_the_only_database_that_had_a_commit(world, clients, faults, operator):
@@ -203,8 +227,18 @@ def rival_s_transactions_kept(patch):
 
 
 def transactions_handed_over_late(patch):
-    patch(rejoin, "hand_over_voided", rivals._hand_over_transactions)
+    async def hand_over_both(site, state, hand_over_transactions=rivals._hand_over_transactions):
+        await hand_over_transactions(site, state)
+        await rivals.hand_over_voided(site, state)
+
+    patch(rejoin, "hand_over_voided", hand_over_both)
     patch(rivals, "_hand_over_transactions", lambda *_: asyncio.sleep(0))
+
+
+def rows_not_sent_from_the_database_either(patch):
+    """Either safeguard is enough for a transaction that deletes nothing."""
+    transactions_handed_over_late(patch)
+    patch(rivals, "hand_over_voided", lambda *_: asyncio.sleep(0))
 
 
 def voided_places_not_recalled(patch):
@@ -226,7 +260,8 @@ def voided_places_not_recalled(patch):
             Layout(),
         ),
         (rival_s_transactions_kept, refuse_at_one_site_what_its_rival_applies, Layout(witness=False)),
-        (transactions_handed_over_late, apply_a_transaction_in_the_rival_s_void_range, SHORT_JOURNAL),
+        (transactions_handed_over_late, delete_a_row_in_the_rival_s_void_range, Layout(journal_records=20)),
+        (rows_not_sent_from_the_database_either, apply_a_transaction_in_the_rival_s_void_range, SHORT_JOURNAL),
         (voided_places_not_recalled, restore_the_only_database_that_had_a_commit, Layout()),
     ],
     ids=lambda value: getattr(value, "__name__", ""),
@@ -235,6 +270,18 @@ def test_transactions_stay_whole_with_each_safeguard_and_do_not_without(monkeypa
     assert run_script(partial(warmed_up, script), layout).offences == []
     remove(monkeypatch.setattr)
     assert "whole_transactions" in dict(run_script(partial(warmed_up, script), layout).offences)
+
+
+async def apply_rows_that_only_lie_near_a_place(world, clients, faults, operator):
+    first, last = (await transact(world, WEB, ["row-0", "row-1"])).revisions
+    beyond = replace(last, key=(KIND, "row-2"), version=last.version + 1)
+    strangers = [replace(last, key=(KIND, "row-3")), replace(first, deleted=True), beyond]
+    world.storage.on_applied_rows("east", [last, *strangers])
+
+
+def test_the_judge_takes_only_a_placed_transaction_s_own_rows_for_placed():
+    offences = run_script(partial(warmed_up, apply_rows_that_only_lie_near_a_place), Layout()).offences
+    assert [re.search(r"row-\d", why)[0] for _, why in offences if "no place" in why] == ["row-3", "row-0", "row-2"]
 
 
 async def break_a_connection(world, clients, faults, operator):

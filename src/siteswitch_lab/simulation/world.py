@@ -13,7 +13,8 @@ from siteswitch.journal.keeper import Keeper
 from siteswitch.node.answering import describing, probing
 from siteswitch.node.services import SERVICES, Service
 from siteswitch.protocol.journal import Carriage, Fate, Placement, State
-from siteswitch.protocol.keys import Result, Revision, Verdict, Write
+from siteswitch.protocol.keys import Key, Result, Revision, Verdict, Write
+from siteswitch.protocol.transactions import rows_of
 from siteswitch.protocol.versions import Version, epoch_of, show
 from siteswitch.site import Site
 from siteswitch_lab.simulation.disks import Disk
@@ -125,16 +126,22 @@ class World:
         if begun := self._begun_as(placement):
             begun.decided_by = self.journal_end()
 
+    def _placed_rows(self, least: Version) -> dict[tuple[Key, Version, bool], Placement]:
+        """From that version on: the key and version of each, and whether it is deleted."""
+        records = [entry.records() for disk in self.disks.values() for entry in disk.entries(least)]
+        places = {first: placement for some in records for first, placement in some.placed.items()}
+        intents = {intent.version: intent for some in records for intent in some.intents if intent.version in places}
+        return {(r.key, r.version, r.deleted): places[first] for first, one in intents.items() for r in rows_of(one)}
+
     def _note_applied_transaction(self, site: str, revisions: list[Revision]) -> None:
-        """A database has been given rows that none had committed. The journal must hold their transactions' places."""
-        entries = (entry for disk in self.disks.values() for entry in disk.entries(min(r.version for r in revisions)))
-        places = {first: placement for entry in entries for first, placement in entry.records().placed.items()}
+        """A database has been given rows that none had committed. Each must be a row of a placed transaction."""
+        placed = self._placed_rows(min(row.version for row in revisions))
         for row in revisions:
-            if not (first := max((version for version in places if version <= row.version), default=0)):
+            if not (placement := placed.get((row.key, row.version, row.deleted))):
                 self.events.offend("whole_transactions", f"{row.key[1]} {show(row.version)} was applied with no place")
-            elif first == row.version and (begun := self._begun_as(places[first])):
+            elif (begun := self._begun_as(placement)) and begun.rows[0][:2] == row.key:
                 self.transactions.append(applied := copy.copy(begun))
-                applied.revisions, applied.outcome = begun.numbered(first), "unknown"
+                applied.revisions, applied.outcome = begun.numbered(row.version), "unknown"
                 applied.decided_by = self.journal_end()
             self.storage.note_verdict(site, Write(row), Verdict(Result.REPLACED))
         self.events.reach("a transaction was applied that no database had committed")
