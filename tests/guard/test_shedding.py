@@ -14,7 +14,6 @@ from siteswitch.frontends.http.loads import Loads
 from siteswitch.frontends.http.server import _watch
 from siteswitch.guard.http import Front
 from siteswitch.runtime import clock, turns
-from siteswitch.runtime.limiter import Limiter
 
 
 @pytest.fixture
@@ -144,26 +143,6 @@ async def test_waiting_connections_are_accepted_and_a_calm_turn_ends_the_refusal
             held.enter_context(await accepted.get())
         watching.cancel()
         assert admitted(front, "write", held, 100) == 100
-
-
-def test_a_store_stays_jammed_after_its_requests_time_out_until_one_is_answered_in_time(skip):
-    limiter = Limiter(1)
-
-    def wait(held):
-        for _ in range(20):
-            held.enter_context(limiter.live())
-
-    with ExitStack() as held:
-        wait(held)
-        assert not limiter.is_jammed
-        skip(5)
-    assert not limiter.is_jammed  # A few must get through, to find out whether it is back.
-    with ExitStack() as held:
-        wait(held)
-        assert limiter.is_jammed
-        with limiter.live():
-            pass
-        assert not limiter.is_jammed
 
 
 @pytest.mark.parametrize(("count", "refused"), [(256, 0), (1500, 482)])

@@ -184,7 +184,7 @@ class LoseTheFirstCommit:
     def __init__(self, rows):
         self._commit, rows.commit, self.armed = rows.commit, self, False
 
-    async def __call__(self, writes, floors):
+    async def __call__(self, writes, floors, **_):
         if self.armed:
             self.armed = False
             raise StoreError("the connection was lost")

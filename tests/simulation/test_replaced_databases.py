@@ -25,7 +25,7 @@ def stall_replica(rows):
     replica, commit, outbox = copy.deepcopy(rows.tables), rows.commit, rows.outbox
     waiting = ("commit", "settle", "holds", "advance")
 
-    async def unanswered(*args):
+    async def unanswered(*args, **_):
         rows.outbox = []  # The other site gets only what the replica has.
         await commit(*args)
         rows.outbox = outbox
@@ -253,7 +253,7 @@ async def commit_with_no_answer(change, world, clients, faults):
     [rows], backups, down = east.rows, [], ("settle", "holds", "advance", "sizes")
     commit = rows.commit
 
-    async def unanswered(writes, floors):
+    async def unanswered(writes, floors, **_):
         if writes[0].revision.key != FILE:
             return await commit(writes, floors)
         backups.append(copy.deepcopy(rows.tables))

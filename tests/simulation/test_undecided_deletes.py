@@ -72,7 +72,7 @@ async def overtake_an_open_delete(world, clients, kind):
     version, commit = (await clients.write(clients.new_put(FILE), "east")).version, rows.commit
     await asyncio.sleep(2)
 
-    async def drop(writes, floors):
+    async def drop(writes, floors, **_):
         rows.commit = commit
         raise StoreError("the connection was lost")
 
@@ -104,7 +104,7 @@ async def commit_a_delete_after_the_rejoin(world, clients, faults, operator):
     await asyncio.sleep(2)
     late = []
 
-    async def hold(writes, floors):
+    async def hold(writes, floors, **_):
         late.append((writes, floors))
         raise StoreError("the call timed out, but is still on its way")
 

@@ -27,14 +27,18 @@ def draw_revisions(dice, history):
         yield replace(make((kind, f"{name}{history}"), sequence), request=request)
 
 
+def draw_write(dice, one, other):
+    condition = dice.choice([None, None, None, Condition(exists=False), Condition(one_of=(other,))])
+    return Write(replace(one, conditional=bool(condition)), condition, one.request, basis=dice.choice([0, 0, other]))
+
+
 def draw_change(dice, revisions):
     one, other = dice.choice(revisions), dice.choice(revisions).version
-    intent = replace(intent_of(one), origin=dice.choice([0, UNCONFIRMED]))
-    condition = dice.choice([None, None, None, Condition(exists=False), Condition(one_of=(other,))])
-    write = Write(replace(one, conditional=bool(condition)), condition, one.request, basis=dice.choice([0, 0, other]))
+    intent, write = replace(intent_of(one), origin=dice.choice([0, UNCONFIRMED])), draw_write(dice, one, other)
     return dice.choice(
         [
             *[("commit", [write], NO_FLOORS)] * 5,
+            ("commit", [draw_write(dice, each, other) for each in dice.sample(revisions, 4)], NO_FLOORS),
             *[("apply", [intent])] * 4,
             *[("strand", [Loss(intent, certain=dice.random() < 0.5)])] * 2,
             ("strand", [Loss(replace(intent, request=None), certain=True)]),

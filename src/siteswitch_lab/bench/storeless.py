@@ -63,7 +63,7 @@ class _Nowhere:
     async def preview(self, *_: object) -> Verdict:
         return Verdict(Result.REPLACED)
 
-    async def commit(self, writes: Sequence[Write], *_: object) -> list[Verdict]:
+    async def commit(self, writes: Sequence[Write], *_: object, **__: object) -> list[Verdict]:
         return [Verdict(Result.REPLACED)] * len(writes)
 
 

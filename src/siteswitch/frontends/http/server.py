@@ -21,6 +21,7 @@ from siteswitch.config import split_address
 from siteswitch.frontends.http.connection import PROBES, TICK_S, Connections
 from siteswitch.frontends.http.finished import Finished, Show, Wanted, finishing, respond
 from siteswitch.frontends.http.ordinary import ALWAYS_SENT_BYTES, OVERLOADED, ordinary_of
+from siteswitch.frontends.http.places import Places
 from siteswitch.frontends.http.problems import Problem, problem_of
 from siteswitch.guard import Config, ConfigError, Guard, GuardError, Unavailable, WrongSite, connect
 from siteswitch.guard.counting import counted
@@ -28,7 +29,6 @@ from siteswitch.guard.guard import HELD_BYTES
 from siteswitch.guard.read.held import Form
 from siteswitch.network.rotation import reload_on_hangup
 from siteswitch.runtime import clock
-from siteswitch.runtime.limiter import Limiter
 from siteswitch.runtime.retry import repeat
 from siteswitch.runtime.tasks import Tasks
 from siteswitch.runtime.turns import Turns
@@ -61,11 +61,11 @@ class Front(ABC):
         self.guard, self.site = guard, site
         self.turns, self._refusing_until = Turns(), 0.0
         # A write takes many turns, so long ones make it too late. A read costs little more than its refusal.
-        self._reads = Limiter(always_admitted=_BURST, is_late=self.turns.long_for_s)
-        self._crowded_reads = Limiter(always_admitted=_BURST // 2, is_late=self._is_behind)
-        self._writes = Limiter(always_admitted=_WRITES_ADMITTED, is_late=self._is_behind)
+        self._reads = Places(always_admitted=_BURST, is_late=self.turns.long_for_s)
+        self._crowded_reads = Places(always_admitted=_BURST // 2, is_late=self._is_behind)
+        self._writes = Places(always_admitted=_WRITES_ADMITTED, is_late=self._is_behind)
 
-    def limiter(self, *, write: bool) -> Limiter | None:
+    def limiter(self, *, write: bool) -> Places | None:
         """What counts the request, unless it is to be refused. While writes are, reads too have only a few places,
         or they would take the whole processor."""
         crowded = clock.now() < self._refusing_until

@@ -33,11 +33,12 @@ from siteswitch.protocol.objects import date_of, record_of
 from siteswitch.protocol.versions import Version, epoch_of
 from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import Batcher
+from siteswitch.runtime.capacity import Booking
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.site.lost_keys import Current, read_current
 from siteswitch.site.wholeness import links_to_losses
-from siteswitch.stores.base import Floors, NodeSilent, NotSent, ObjectId, Rows, StoreError
+from siteswitch.stores.base import Busy, Floors, NodeSilent, NotSent, ObjectId, Rows, StoreError
 from siteswitch.stores.sharded import Stores
 
 _MAX_IN_FLIGHT = 5_000
@@ -77,7 +78,8 @@ class Receipt(Struct, frozen=True):
 
 
 def _row_bytes(write: Write) -> int:
-    return len(write.revision.data)
+    """A call has at most 50 clients' writes, for which the database locks single keys. It splits a call of replays."""
+    return max(len(write.revision.data), 0 if write.origin else (1 << 20) // 50 + 1)
 
 
 def _rests_on_the_head(delete: Write, verdict: Verdict) -> bool:
@@ -116,7 +118,12 @@ class Writer:
             Batcher(site.tasks, partial(self._commit, rows), at_once=3, size=100, apart_s=0.004, weigh=_row_bytes)
             for rows in site.stores.rows
         ]
-        self.bars = Bars(site, lease.holder, self._commits)
+        # A write whose key another commit has waits apart, so that it holds up none but its like.
+        self._contended = [
+            Batcher(site.tasks, partial(self._commit, rows, patient=True), at_once=1, size=100, weigh=_row_bytes)
+            for rows in site.stores.rows
+        ]
+        self.bars = Bars(site, lease.holder, self._contended)
         self._looks = [Batcher(site.tasks, partial(_heads, rows), at_once=2) for rows in site.stores.rows]
         self._currents = [
             Batcher(site.tasks, partial(_current, site.stores, cell.index), at_once=2) for cell in site.stores.cells
@@ -168,6 +175,21 @@ class Writer:
 
     async def _attempt(self, write: Write, body: Payload | None, links: Sequence[Key], carry: bool) -> Receipt | None:
         """None if the database was fenced, a node froze or a put was in the way. The write may be tried again."""
+        limiters, named = self._stores.cell(write.revision.key).limiters, write.revision.body
+        needed = {store: limiters[store].capacity for store in ((named.store, "rows") if named else ("rows",))}
+        for store, capacity in needed.items():
+            if why := capacity.refusal():
+                raise Unavailable(f"This site's {store} store {why}.")
+        booked = {store: capacity.book() for store, capacity in needed.items()}
+        try:
+            return await self._go(write, body, links, carry, booked)
+        finally:
+            for store, capacity in needed.items():
+                capacity.end(booked[store])
+
+    async def _go(
+        self, write: Write, body: Payload | None, links: Sequence[Key], carry: bool, booked: dict[str, Booking]
+    ) -> Receipt | None:
         key, deleted = write.revision.key, write.revision.deleted
         intent = Intent(
             key, 0, deleted, write.revision.body, write.request, origin=write.origin, sealed_actor=write.sealed_actor
@@ -175,10 +197,6 @@ class Writer:
         intent = replace(intent, passed_over=write.passed_over, basis=write.basis) if write.basis else intent
         if listed := links or [link.key for link in write.revision.links]:
             intent = replace(intent, lists=tuple(sorted(set(map(key_hash, listed)))))
-        limiters = self._stores.cell(key).limiters
-        for store in (intent.body.store, "rows") if intent.body else ("rows",):
-            if limiters[store].is_jammed:
-                raise Unavailable(f"This site's {store} store is overloaded or does not answer.")
         settled, sent = self._holder.settled, write
         if deleted:
             # A failover applies a delete that is not known to be refused, so a hopeless one stays out of the journal.
@@ -201,7 +219,7 @@ class Writer:
             await self._expect_known(write)
             safe = await safe_condition(self._stores, sent, state)
             pinned = replace(pinned, condition=safe) if safe else pinned
-            stored = await self._store_parts(pinned, sent, version, body, () if intent.carriage else links)
+            stored = await self._store_parts(pinned, sent, version, body, () if intent.carriage else links, booked)
         except asyncio.CancelledError:
             self.admission.settle(version, Fate.REFUSED)
             raise
@@ -209,13 +227,18 @@ class Writer:
             await self._refuse(version, intent)
             if isinstance(error, NodeSilent):
                 return None  # Under a new version, the body has a name that the frozen node cannot touch.
+            if isinstance(error, Busy) and intent.body:
+                raise Unavailable(f"This site's {intent.body.store} store is overloaded.") from error
             if isinstance(error, StoreError):
                 raise Unavailable("A store at this site does not answer.") from error
             raise
         began = _time(intent.body.store, began) if intent.body else began
         try:
-            with limiters["rows"].live():
-                verdict = await self._commits[self._stores.shard_index(key)].submit(stored)
+            (capacity := (cell := self._stores.cell(key)).limiters["rows"].capacity).sent(booked["rows"])
+            # No call is ever repeated, so a write that is `CONTENDED` has not been judged.
+            if (verdict := await self._commits[cell.index].submit(stored)).result == Result.CONTENDED:
+                verdict = await self._contended[cell.index].submit(stored)
+            capacity.end(booked["rows"], answered=True)
         except NotSent as error:
             await self._refuse(version, intent)
             raise _refusal(Result.FENCED) from error
@@ -342,7 +365,13 @@ class Writer:
         return replace(delete, basis=head, waived=tuple(loss.intent.version for loss in lost))
 
     async def _store_parts(
-        self, write: Write, sent: Write, version: Version, body: Payload | None, links: Sequence[Key]
+        self,
+        write: Write,
+        sent: Write,
+        version: Version,
+        body: Payload | None,
+        links: Sequence[Key],
+        booked: dict[str, Booking],
     ) -> Write:
         revision = replace(write.revision, version=version, conditional=write.condition is not None)
         looks = [self._head(key) for key in links]  # They are answered while the body is being stored.
@@ -353,9 +382,11 @@ class Writer:
             if body is not None and revision.body:
                 cell = self._stores.cell(revision.key)
                 limiter = cell.limiters[revision.body.store]
-                with limiter.live(body.size), self.admission.storing(version, body.size):
+                limiter.capacity.sent(booked[revision.body.store], body.size)
+                with self.admission.storing(version, body.size):
                     async with contextlib.nullcontext() if write.origin else limiter.congestion.turn(body.size):
                         await cell.bodies[revision.body.store].put((revision.key, version), body)
+                limiter.capacity.end(booked[revision.body.store], answered=True)
             if links:
                 revision = replace(revision, links=await self._pin(links, [await look for look in looks]))
         finally:
@@ -398,8 +429,12 @@ class Writer:
             return False
         cell = self._stores.cell(key := write.revision.key)
         known = self.floors(cell.index)
-        with cell.limiters["rows"].live():
+        capacity = cell.limiters["rows"].capacity
+        capacity.sent(look := capacity.book())
+        try:
             current = await self._currents[cell.index].submit(key)
+        finally:
+            capacity.end(look)
         if not self._is_current(key, current.floors, known):
             raise NodeSilent("the database may not have been given every loss")
         await self._expect_not_lost(sent, current)
@@ -413,10 +448,11 @@ class Writer:
             expect_no_unseen_try(sent, Verdict(Result.CONDITION_FAILED), self._holder.state)
             raise Missing(LOST)
 
-    async def _commit(self, rows: Rows, writes: list[Write]) -> list[Verdict]:
+    async def _commit(self, rows: Rows, writes: list[Write], *, patient: bool = False) -> list[Verdict]:
         if self._holder.state is None:  # Without the floors, a database that has gone backwards would pass.
             return [Verdict(Result.FENCED)] * len(writes)
-        return await rows.commit(writes, self.floors(self._stores.shard_index(writes[0].revision.key)))
+        floors = self.floors(self._stores.shard_index(writes[0].revision.key))
+        return await rows.commit(writes, floors, patient=patient)
 
     async def _refuse(self, version: Version, intent: Intent) -> None:
         if intent.carriage == Carriage.EARLY:

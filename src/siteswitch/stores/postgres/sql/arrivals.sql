@@ -1,4 +1,14 @@
--- How a revision enters a shard. The first three functions need the key's lock.
+-- How a revision enters a shard. Whatever changes a head needs the key's lock.
+
+-- For a revision that arrives below its head. The key's first arrival was not queued, since it had nothing below it.
+CREATE FUNCTION queued_above(of_key bytea, v bigint) RETURNS SETOF retirements LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN QUERY
+    SELECT kind, above.version, of_key
+    FROM (SELECT version, deleted FROM history WHERE key = of_key AND version > v ORDER BY version LIMIT 1) AS above,
+         unnest(ARRAY[false, true]) kind
+    WHERE above.deleted OR NOT kind;
+END $$;
 
 CREATE FUNCTION raise_head(r revisions, head heads) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
@@ -26,12 +36,7 @@ BEGIN
         RETURN;
     END IF;
 
-    -- A key's first arrival was not queued, since it had nothing below it. Now it may have.
-    INSERT INTO retirements
-    SELECT kind, above.version, r.key
-    FROM (SELECT version, deleted FROM history WHERE key = r.key AND version > r.version ORDER BY version LIMIT 1)
-         AS above, unnest(ARRAY[false, true]) kind
-    WHERE above.deleted OR NOT kind;
+    INSERT INTO retirements SELECT * FROM queued_above(r.key, r.version);
     IF r.deleted AND r.version > head.last_delete THEN
         UPDATE heads SET last_delete = r.version WHERE key = r.key;
     END IF;
@@ -78,46 +83,66 @@ BEGIN
     RETURN false;
 END $$;
 
--- What `admit` and `raise_head` would do one by one, for the puts that have a body and are neither here nor lost.
+-- Stores revisions in the order given, and does for all at once what `raise_head` would do for each. It needs the keys'
+-- locks, and the head that each one's key had. Only puts may share a key, side by side and the lowest first.
+CREATE FUNCTION add_revisions(arrivals revisions[], earlier heads[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    as_found boolean;
+BEGIN
+    WITH stored AS (
+        INSERT INTO revisions
+        SELECT version, key, deleted, conditional, store, size, digest, links, data, source, checksum(r),
+               request, origin, basis
+        FROM unnest(arrivals) r),
+    placed AS MATERIALIZED (
+        SELECT key, version, deleted, store, size, digest, links, earlier[ordinality] AS head,
+               key IS DISTINCT FROM lag(key) OVER () AS lowest, key IS DISTINCT FROM lead(key) OVER () AS highest
+        FROM unnest(arrivals) WITH ORDINALITY),
+    queued AS (
+        INSERT INTO retirements
+        SELECT for_delete, version, key FROM placed, unnest(ARRAY[false, true]) for_delete
+        WHERE ((head).key IS NOT NULL OR NOT lowest) AND (NOT for_delete OR deleted OR version < (head).last_delete)
+        UNION ALL
+        SELECT DISTINCT above.* FROM placed p, queued_above(p.key, p.version) above WHERE p.version < (head).version),
+    rising AS MATERIALIZED (
+        SELECT (CASE WHEN version <= (head).version
+                     THEN ROW(key, (head).version, (head).deleted, version,
+                              (head).store, (head).size, (head).digest, (head).links)::heads
+                     ELSE ROW(key, version, deleted, CASE WHEN deleted THEN version ELSE 0 END,
+                              store, size, digest, links)::heads END) AS head, (head).version AS was
+        FROM placed
+        WHERE highest AND (version > coalesce((head).version, -1) OR (deleted AND version > (head).last_delete))),
+    raised AS (
+        INSERT INTO heads AS h SELECT (head).* FROM rising
+        ON CONFLICT (key) DO UPDATE SET (version, deleted, last_delete, store, size, digest, links) =
+            (excluded.version, excluded.deleted, greatest(h.last_delete, excluded.last_delete),
+             excluded.store, excluded.size, excluded.digest, excluded.links)
+        WHERE h.version IN (SELECT was FROM rising)
+        RETURNING true)
+    SELECT (SELECT count(*) FROM raised) = (SELECT count(*) FROM rising) INTO as_found;
+    IF NOT as_found THEN  -- `add_rows` takes no key's lock.
+        RAISE serialization_failure;
+    END IF;
+END $$;
+
+-- What `admit` would do one by one, for the puts that have a body and are neither here nor lost.
 -- It needs the keys' locks, and returns the versions that it has added.
 CREATE FUNCTION add_plain_puts(arrivals revisions[]) RETURNS bigint[] LANGUAGE plpgsql AS $$
 DECLARE
+    plain revisions[];
+    earlier heads[];
     added bigint[];
 BEGIN
-    WITH plain AS MATERIALIZED (
-        SELECT DISTINCT ON (key, version) (a.*)::revisions AS r, key, version, (SELECT h FROM heads h WHERE h.key = a.key) AS head
+    SELECT array_agg(r), array_agg(head), array_agg((r).version) INTO plain, earlier, added
+    FROM (
+        SELECT DISTINCT ON (key, version) (a.*)::revisions AS r, (SELECT h FROM heads h WHERE h.key = a.key) AS head
         FROM unnest(arrivals) a
         WHERE store IS NOT NULL AND NOT deleted
           AND (SELECT true FROM revisions WHERE version = a.version LIMIT 1) IS NULL
           AND (SELECT true FROM losses WHERE version = a.version) IS NULL
           AND (SELECT true FROM voids WHERE above < a.version AND a.version < below LIMIT 1) IS NULL
-        ORDER BY key, version),
-    placed AS MATERIALIZED (
-        SELECT key, version, head, lag(version) OVER of_key IS NULL AS lowest, lead(version) OVER of_key IS NULL AS highest,
-               (r).store, (r).size, (r).digest, (r).links
-        FROM plain WINDOW of_key AS (PARTITION BY key ORDER BY version)),
-    stored AS (
-        INSERT INTO revisions
-        SELECT version, key, false, (r).conditional, (r).store, (r).size, (r).digest, (r).links, (r).data, (r).source,
-               checksum(r), (r).request, (r).origin, (r).basis
-        FROM plain),
-    queued AS (
-        INSERT INTO retirements
-        SELECT false, version, key FROM placed WHERE (head).key IS NOT NULL OR NOT lowest
-        UNION ALL
-        SELECT true, version, key FROM placed WHERE version < (head).last_delete
-        UNION ALL
-        SELECT DISTINCT kind, above.version, p.key
-        FROM placed p, unnest(ARRAY[false, true]) kind, LATERAL (
-            SELECT version, deleted FROM history WHERE key = p.key AND version > p.version ORDER BY version LIMIT 1) above
-        WHERE p.version < (head).version AND (above.deleted OR NOT kind)),
-    raised AS (
-        INSERT INTO heads
-        SELECT key, version, false, 0, store, size, digest, links
-        FROM placed WHERE highest AND version > coalesce((head).version, -1)
-        ON CONFLICT (key) DO UPDATE SET (version, deleted, store, size, digest, links) =
-            (excluded.version, false, excluded.store, excluded.size, excluded.digest, excluded.links))
-    SELECT array_agg(version) INTO added FROM placed;
+        ORDER BY key, version) sorted;
+    PERFORM add_revisions(plain, earlier);
     RETURN coalesce(added, '{}');
 END $$;
 
