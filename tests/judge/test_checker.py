@@ -9,6 +9,7 @@ from siteswitch_lab.judge import plot
 from siteswitch_lab.judge.availability import quorums_of
 from siteswitch_lab.judge.checker import judge
 from siteswitch_lab.judge.record import (
+    EPOCH_STRIDE,
     NO_ANSWER,
     NO_VERSION,
     SEED,
@@ -704,6 +705,28 @@ def test_a_page_may_wait_only_for_a_conflict_over_the_version_that_it_lists(list
         at_the_end=close_as_unavailable,
     )
     assert failures(verdicts) == ({} if lists_it else {"sites_agree": VICTIM})
+
+
+@pytest.mark.parametrize("case", ["excused", "read after the resend", "first try answered", "outcome was safe"])
+def test_a_resend_s_acknowledgement_binds_only_the_reads_after_it(case):
+    """A put that got no answer, and had no safe outcome, need not keep its key's older version from being read."""
+
+    def strand(run):
+        run.old, run.new = run.shown["victim"], run.write("victim", status=200 if case == "first try answered" else 504)
+        run.lost_version = run.epoch * EPOCH_STRIDE + run.serial
+        finding = "lost" if case == "outcome was safe" else "maybe_lost"
+        run.lines.append(("page", "victim", show_version(run.lost_version), finding, "restored"))
+        run.shown["victim"] = run.old
+
+    def resend(run):
+        answer = {"status": 200, "version": run.lost_version, "epoch": run.lost_version // EPOCH_STRIDE}
+        run.call("PUT", "victim", "east", write=run.new.write, attempt=1, **answer)
+        if case == "read after the resend":
+            read_old(run)
+        restore(run)
+
+    verdicts = Run().play(before_failover=strand, after_failover=read_old, after_repair=resend)
+    assert failures(verdicts).get("no_wrong_data") == (None if case == "excused" else VICTIM)
 
 
 @pytest.mark.parametrize("answer", ["right", "stale", "absent"])

@@ -15,10 +15,13 @@ def check(history: History, ledger: Ledger) -> None:
             # An adopted table is read by the application's own SQL, which no row's loss can refuse.
             if not key_history or line.finding not in ("lost", "maybe_lost") or history.is_journaled(key, lost):
                 continue
-            if not any(call.version == lost and call.method == "PUT" for call in key_history.acknowledged):
-                continue
+            puts = [call for call in key_history.acknowledged if call.version == lost and call.method == "PUT"]
+            told = min((put.end for put in puts), default=math.inf)
+            # Only a put with no safe outcome, answered only by resends after the failover, binds no earlier read.
+            if puts and (line.finding == "lost" or any(put.sent <= failover.step.end for put in puts)):
+                told = -math.inf
             for read in (read for read in key_history.reads if read.phase != "closing"):  # `repair` judges those.
-                if read.site != failover.site or not failover.step.end < read.sent <= read.end < until:
+                if read.site != failover.site or not max(failover.step.end, told) < read.sent <= read.end < until:
                     continue
                 ledger.evidence["reads of lost keys"] += 1
                 denied = read.status == 404 and not key_history.may_be_absent(lost, read.end)
