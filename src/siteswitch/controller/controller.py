@@ -57,7 +57,7 @@ class Controller:
         self._reports = Reports(site)
         self._runs: dict[str, Run] = {}
         self._repairing = asyncio.Lock()
-        self._orphans = Orphans(site, name, self._colleagues, self._runs, self._launch)
+        self._orphans = Orphans(site, name, self._colleagues, self._survey, self._runs, self._launch)
 
     async def run(self) -> None:
         site = self._site

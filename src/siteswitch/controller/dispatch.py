@@ -32,8 +32,7 @@ async def perform(run: Run, observer: Observer, repairing: asyncio.Lock) -> Ende
             return Ended("refused", lost.problem, lost.fix)
         match order:
             case operations.Switch() if order.to != run.site.name:
-                await hooks.fire(run, ("resume",))
-                return lost_target.aborted(order.to)
+                return await lost_target.end(run, hooks.fire)
             case operations.Switch():
                 return await switch(run, order, observer, hooks.fire)
             case operations.Rehearse():

@@ -7,10 +7,11 @@ import time
 from collections.abc import Callable, Mapping
 
 from siteswitch.network.calls import Unreachable
+from siteswitch.operations import lost_target
 from siteswitch.operations.colleagues import Colleagues
-from siteswitch.operations.lost_target import has_aborted
 from siteswitch.operations.report import finish_late
 from siteswitch.operations.run import Ended, Run, notable, site_running
+from siteswitch.operations.status.survey import Survey
 from siteswitch.protocol import operations
 from siteswitch.protocol.journal import State
 from siteswitch.protocol.operations import Operation
@@ -20,22 +21,33 @@ from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import repeat
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
+from siteswitch.stores.base import Casebook
 from siteswitch.stores.cell import Cell
 
 log = logging.getLogger(__name__)
 _NO_SCRIBE_S = 1.0
 _TAKEOVER_REVISIONS = 1_000_000
 """Puts a new owner's record so far ahead that the old owner, should it wake, can save nothing."""
+_AHEAD_OF_ITS_SITE = 3
+"""So many takeovers' worth, to outrank the controller that takes it over when its own site is back."""
 
 
 class Orphans:
     def __init__(
-        self, site: Site, name: str, colleagues: Colleagues, runs: Mapping[str, Run], launch: Callable[[Run], object]
+        self,
+        site: Site,
+        name: str,
+        colleagues: Colleagues,
+        survey: Survey,
+        runs: Mapping[str, Run],
+        launch: Callable[[Run], object],
     ) -> None:
         self._site, self._name, self._casebook = site, name, site.stores.casebook
-        self._colleagues, self._runs, self._launch = colleagues, runs, launch
+        self._colleagues, self._survey, self._runs, self._launch = colleagues, survey, runs, launch
         self._controllers = list(site.config.places[site.name].controllers)
         self._orphaned_at: dict[str, float] = {}
+        self._left_to_stand = ""
+        """The last switch to the other site that was found to need no way back."""
 
     async def run(self) -> None:
         self._site.tasks.spawn(repeat("looking for switches to a lost site", self._end_lost_switches, 1))
@@ -55,14 +67,32 @@ class Orphans:
         self._orphaned_at = orphans
 
     async def _end_lost_switches(self) -> None:
-        """Those to the other site, if none of its controllers is left to say that they have aborted."""
+        """Those to the other site, if none of its controllers is left to say that they have aborted, or to go back."""
         site = self._site
         if not site.journal.tips or self._colleagues.peer_can_act() or not self._colleagues.leads():
             return
         for operation in await notable(site):
             unfinished = isinstance(operation.order, operations.Switch) and not operation.outcome
-            if unfinished and site_running(site, operation) == site.peer_name and await has_aborted(site, operation):
-                await self._adopt(operation, 3)  # Ahead of the controller that takes it over when that site is back.
+            if not unfinished or site_running(site, operation) != site.peer_name:
+                continue
+            if lost_target.has_gone_back(site, operation) or await lost_target.has_aborted(site, operation):
+                await self._adopt(operation, _AHEAD_OF_ITS_SITE)
+            elif site.journal.state.operation == operation.id != self._left_to_stand:
+                await self._take_back_if_failing(operation.id)
+
+    async def _take_back_if_failing(self, id_: str) -> None:
+        """The record at the switch's own site decides. It may have ended there, and taking it over there stops a
+        controller that wakes or comes back."""
+        site, theirs = self._site, self._site.peer.casebook
+        if not (switch := await theirs.operation(id_)):
+            return
+        failure = await lost_target.try_writes(Run(site, switch, self._colleagues), self._survey)
+        if failure == "":
+            self._left_to_stand = id_
+        now = await theirs.operation(id_) if failure and not self._colleagues.peer_can_act() else None
+        if now and now.revision == switch.revision and not now.outcome and site.journal.state.operation == id_:
+            now.trial_failure = failure
+            await self._adopt(now, _AHEAD_OF_ITS_SITE, theirs)
 
     async def _finish_report(self) -> None:
         journal = self._site.journal
@@ -71,7 +101,7 @@ class Orphans:
             if operation and operation.outcome and operation.late and self._colleagues.leads():
                 await finish_late(self._site, operation.id)
 
-    async def _adopt(self, operation: Operation, leaps: int) -> None:
+    async def _adopt(self, operation: Operation, leaps: int, first_in: Casebook | None = None) -> None:
         if not await self._is_still_an_order(operation):
             return
         if (stored := await self._casebook.operation(operation.id)) and stored.revision > operation.revision:
@@ -79,7 +109,7 @@ class Orphans:
         owner = operation.controller
         operation.controller, operation.steps = self._name, operation.steps or [operations.Step(operations.CHECK)]
         operation.revision = (operation.revision // _TAKEOVER_REVISIONS + leaps) * _TAKEOVER_REVISIONS
-        if await self._casebook.save(operation):
+        if (not first_in or await first_in.save(operation)) and await self._casebook.save(operation):
             log.warning("taking over from %s", owner, extra={"operation": operation.id})
             self._launch(Run(self._site, operation, self._colleagues))
 

@@ -1,4 +1,4 @@
-"""A failover, as a controller runs it at the site that is to write: check, have a scribe seize the epoch, report."""
+"""A failover, as a controller runs it at the site that is to write. `protocol/steps/` orders its steps."""
 
 import asyncio
 import contextlib
@@ -18,6 +18,7 @@ from siteswitch.protocol.journal import State
 from siteswitch.protocol.messages.keepers import Peek, Tip
 from siteswitch.protocol.messages.moves import Inquire, Progress, Seize
 from siteswitch.protocol.messages.scribes import Reported
+from siteswitch.protocol.steps.failover import TABLE, Seen, Step
 from siteswitch.protocol.tips import remembering
 from siteswitch.protocol.versions import ORIGIN
 from siteswitch.recovery.report.unchecked import Reports
@@ -47,7 +48,8 @@ async def failover(run: Run, order: operations.Failover, observer: Observer) -> 
     written = run.site.tasks.spawn(reporting.run())
     try:
         async with asyncio.timeout(max(left_s, _LEAST_S)) as deadline:
-            return await _fail_over(run, order, observer, partial(_report, run, reporting, written))
+            failing = _FailingOver(run, order, observer, partial(_report, run, reporting, written))
+            return await run.carry_out(TABLE, failing.actions, failing.observe)
     except TimeoutError:
         if not deadline.expired():
             raise
@@ -75,14 +77,34 @@ def _show_progress(run: Run, done: int, total: int) -> None:
         run.advance(done, total)
 
 
-async def _fail_over(
-    run: Run, order: operations.Failover, observer: Observer, report: Callable[[], Awaitable[Ended]]
-) -> Ended:
-    site, operation = run.site, run.operation
-    if run.resumed and order.accept_backup and await lost_journal(site):
-        start_over_without_journal(run)
-    await start_over_if_unbegun(run)
-    if not run.resumed:
+class _FailingOver:
+    def __init__(
+        self, run: Run, order: operations.Failover, observer: Observer, report: Callable[[], Awaitable[Ended]]
+    ) -> None:
+        self._run, self._order, self._observer = run, order, observer
+        self._progress: Progress | None = None
+        self._dropped = False
+        self.actions: dict[Step, Callable[[], Awaitable[Ended | None]]] = {
+            Step.TAKE_OVER: self._take_over,
+            Step.CHECK: self._check,
+            Step.PREDICT: partial(_rehearse, run, order, observer),
+            Step.HAND_OVER: self._hand_over,
+            Step.ASK_THE_SCRIBES: self._ask_the_scribes,
+            Step.CHECK_AGAIN: partial(_check_failover, run, order),
+            Step.FIND_THE_OUTCOME: lambda: _failure(run, self._progress),
+            Step.REPORT: lambda: trial.after_failover(run, observer.survey, report()),
+        }
+
+    def observe(self) -> Seen:
+        return Seen(self._run.resumed, self._progress, self._dropped, _has_moved(self._run))
+
+    async def _take_over(self) -> None:
+        if self._order.accept_backup and await lost_journal(self._run.site):
+            start_over_without_journal(self._run)
+        await start_over_if_unbegun(self._run)
+
+    async def _check(self) -> Ended | None:
+        run, order, site, operation = self._run, self._order, self._run.site, self._run.operation
         run.step(operations.CHECK)
         if not order.no_repair:
             operation.repairs_at_once = True
@@ -93,24 +115,28 @@ async def _fail_over(
         else:
             await _check_failover(run, order, trusting=not (order.dry_run or order.confirm_down))
             if order.dry_run:
-                return await _rehearse(run, order, observer)
+                return None
             operation.checked_after = site.journal.state.operation
         await run.save()
-    seize = partial(Seize, operation.id, order.confirm_down, order.expect_epoch)
-    hand_to_a_scribe = partial(follow, run, partial(seize, accept_backup=order.accept_backup), OPEN_S)
-    progress = await hand_to_a_scribe()
-    if run.resumed and not (progress and progress.outcome) and not order.accept_backup and await _still_holds(run):
-        run.resumed, run.has_rival = False, True
-        progress = await hand_to_a_scribe()
-    while progress and not (progress.outcome or run.resumed or order.accept_backup) and await _is_dropped(run):
-        # A keeper may hold the first scribe's opening, so nobody can say any more that nothing has changed.
-        with contextlib.suppress(Ended):
-            progress = await hand_to_a_scribe() or progress
-        if progress.outcome == "refused":
-            progress.outcome = "aborted"
-    if progress and progress.outcome == "refused" and not (run.resumed or order.accept_backup or _has_moved(run)):
-        await _check_failover(run, order)  # It knows better what to advise.
-    return await _failure(run, progress) or await trial.after_failover(run, observer.survey, report())
+        return None
+
+    async def _hand_over(self) -> None:
+        run, order, earlier = self._run, self._order, self._progress
+        seize = partial(Seize, run.operation.id, order.confirm_down, order.expect_epoch)
+        try:
+            self._progress = await follow(run, partial(seize, accept_backup=order.accept_backup), OPEN_S) or earlier
+        except Ended:
+            if not earlier:
+                raise
+        # A keeper may hold an earlier scribe's opening, so nobody can say any more that nothing has changed.
+        if earlier and self._progress and self._progress.outcome == "refused":
+            self._progress.outcome = "aborted"
+
+    async def _ask_the_scribes(self) -> None:
+        run = self._run
+        self._dropped = await (_still_holds(run) if run.resumed else _is_dropped(run))
+        if self._dropped and run.resumed:  # It starts over.
+            run.resumed, run.has_rival, self._progress = False, True, None
 
 
 async def _still_holds(run: Run) -> bool:

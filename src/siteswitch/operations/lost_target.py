@@ -1,11 +1,20 @@
 """A switch whose new site has fallen silent. That site runs it and has its record, so the old site must end it."""
 
+import asyncio
+from itertools import dropwhile
+
+from siteswitch.operations import trial, way_back
 from siteswitch.operations.moves import await_scribe
-from siteswitch.operations.run import Ended
+from siteswitch.operations.pause import Fire
+from siteswitch.operations.run import Ended, Run
+from siteswitch.operations.status.survey import Survey
+from siteswitch.protocol.messages.auditors import Ping
 from siteswitch.protocol.messages.moves import Inquire
-from siteswitch.protocol.moves import Checked
-from siteswitch.protocol.operations import Operation
+from siteswitch.protocol.moves import MAX_PAUSE_S, Checked, trial_s, way_back_of
+from siteswitch.protocol.operations import FENCE, HOLD, Operation
+from siteswitch.runtime import clock
 from siteswitch.site import Site
+from siteswitch.site.auditors import in_turn
 
 _ASK_S = 1.5
 
@@ -33,5 +42,52 @@ async def has_aborted(site: Site, switch: Operation) -> bool:
     return True
 
 
-def aborted(target: str) -> Ended:
-    return Ended("aborted", f"The switch was aborted: {target} stopped answering.", "See `status`.")
+def has_gone_back(site: Site, switch: Operation) -> bool:
+    """If so, that is noted."""
+    if gone_back := site.journal.state.operation == way_back_of(switch.id):
+        switch.trial_failure = switch.trial_failure or f"{site.peer_name} took over, but took no writes."
+    return gone_back
+
+
+async def try_writes(run: Run, survey: Survey) -> str | None:
+    """Tries the other site, to which the switch has moved the writes, in place of its own controllers.
+
+    Returns why it takes none, or "" if the switch is not to go back. None if that cannot be told now: silence alone
+    proves nothing, since the sites may only be cut off from each other.
+    """
+    site, switch = run.site, run.operation
+    if switch.outcome or switch.part_of or await run.unattended_s() is None:
+        return ""
+    if not await _can_be_tried(site):
+        return None
+    failure = await trial.after_switch(site, survey, switch.id, trial_s(_down_s(run), MAX_PAUSE_S))
+    return failure if not failure or await _can_be_tried(site) else None
+
+
+async def _can_be_tried(site: Site) -> bool:
+    auditors, scribe = in_turn(site.config, site.peer_name), site.journal.state.scribe
+    told = await site.journal.ask(Ping(), _ASK_S, lambda told: scribe in told and len(told) > 1, [scribe, *auditors])
+    return scribe in told and len(told) > 1
+
+
+def _down_s(run: Run) -> float:
+    """At most for so long, by the record that the other site's controller has left."""
+    steps = dropwhile(lambda step: step.name not in (HOLD, FENCE), run.refresh().steps)
+    return sum(step.seconds for step in steps) + (run.operation.held_s or 0) + (run.left_for_s() or 0)
+
+
+async def end(run: Run, fire: Fire) -> Ended:
+    """For a controller of the old site, which has taken the switch over."""
+    site, switch = run.site, run.operation
+    if switch.trial_failure is None:
+        await fire(run, ("resume",))
+        return Ended("aborted", f"The switch was aborted: {site.peer_name} stopped answering.", "See `status`.")
+
+    async def go_back() -> Ended:
+        start = await run.unattended_s() is not None and site.journal.state.operation == switch.id
+        began, down_s = clock.now(), _down_s(run)
+        ending = await way_back.go_back(run, down_s, start=start)
+        switch.write_pause_seconds = down_s + clock.now() - began if start else None
+        return ending
+
+    return (await asyncio.gather(go_back(), fire(run, ("resume",))))[0]

@@ -17,11 +17,11 @@ from siteswitch.protocol.journal import State
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.auditors import Ping
 from siteswitch.protocol.messages.moves import Inquire, Progress
+from siteswitch.protocol.moves import MAX_PAUSE_S
 from siteswitch.protocol.versions import epoch_of
 from siteswitch.runtime import clock
 from siteswitch.site import Site
 
-MAX_PAUSE_S = 60.0
 _SCRIBE_SILENT_S = 3.0
 OPEN_S = 240.0
 _ROUNDS, _ROUND_S = 4, 0.025
@@ -38,7 +38,7 @@ async def start_over_if_unbegun(run: Run) -> None:
     if not run.resumed or operation.begun:
         return
     if checked := operation.checked_after is not None:
-        if isinstance(operation.order, operations.Switch):
+        if isinstance(operation.order, operations.Switch) and not operation.part_of:
             return  # `abort` may have ended it at a scribe that has since restarted. It aborts, which loses nothing.
         scribes = list(site.config.places[site.name].scribes)
         told = await site.journal.ask(Inquire(operation.id), _SCRIBE_SILENT_S, nodes=scribes)

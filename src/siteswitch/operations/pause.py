@@ -1,5 +1,6 @@
 """The operator's `pause` and `resume` hooks, which hold requests from the end of a switch's drain until writes open."""
 
+import asyncio
 import contextlib
 from itertools import dropwhile
 from typing import Protocol
@@ -23,6 +24,7 @@ class Pause:
         self._hooked = bool(moments & {"pause", "resume"}) and not run.operation.part_of
         self._gate: Gate = "wait" if self._hooked else "open"
         self._began: float | None = None
+        self._releasing: asyncio.Task[None] | None = None
         held = [step.seconds for step in dropwhile(lambda step: step.name != HOLD, run.refresh().steps)]
         if held and not any(hook.when == "resume" and hook.succeeded for hook in run.operation.hooks):
             self._began = clock.now() - (run.left_for_s() or 0) - sum(held)  # An earlier controller left them held.
@@ -38,10 +40,28 @@ class Pause:
             held = await self._fire(self._run, ("pause",), limit_s=self._order.max_pause_s / 2)
             self._gate = "open" if held else "shut"
 
+    @property
+    def seconds(self) -> float:
+        return 0 if self._began is None else clock.now() - self._began
+
+    async def release(self, patience_s: float | None) -> None:
+        """Hooks that take longer than this go on. So do their requests' waits, which are counted when they end."""
+        # A controller that has taken over cannot know whether the first one held requests.
+        if not self._releasing and (self._began is not None or (self._hooked and self._run.resumed)):
+            self._releasing = self._run.site.tasks.spawn(self._resume())
+        if self._releasing and not (await asyncio.wait([self._releasing], timeout=patience_s))[0]:
+            self._count()
+
     async def end(self) -> None:
-        """A controller that has taken over cannot know whether the first one held requests."""
-        operation = self._run.operation
-        if self._began is not None or (self._hooked and self._run.resumed):
-            await self._fire(self._run, ("resume",))
+        await self.release(0)
+        if self._releasing:
+            await self._releasing
+
+    async def _resume(self) -> None:
+        await self._fire(self._run, ("resume",))
+        self._count()
+
+    def _count(self) -> None:
         if self._began is not None:
-            operation.write_pause_seconds = max(operation.write_pause_seconds or 0, clock.now() - self._began)
+            operation = self._run.operation
+            operation.write_pause_seconds = max(operation.write_pause_seconds or 0, self.seconds)

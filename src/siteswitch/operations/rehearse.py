@@ -3,7 +3,7 @@
 from functools import partial
 
 from siteswitch.operations import trial
-from siteswitch.operations.moves import MAX_PAUSE_S, follow
+from siteswitch.operations.moves import follow
 from siteswitch.operations.pause import Fire
 from siteswitch.operations.run import Ended, Run, counted
 from siteswitch.operations.sample import compare_reads
@@ -11,6 +11,7 @@ from siteswitch.operations.status.gathering import Observer
 from siteswitch.protocol import operations
 from siteswitch.protocol.journal import State
 from siteswitch.protocol.messages.moves import Practise
+from siteswitch.protocol.moves import MAX_PAUSE_S
 from siteswitch.runtime import clock
 
 _NAMED = 3

@@ -5,13 +5,14 @@ import contextlib
 import logging
 import math
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from typing import Literal
 
 from msgspec.structs import replace
 
 from siteswitch.network.calls import Unreachable
 from siteswitch.operations.colleagues import Colleagues
+from siteswitch.protocol import steps
 from siteswitch.protocol.journal import State
 from siteswitch.protocol.messages.scribes import Standing
 from siteswitch.protocol.operations import Failover, Operation, Outcome, Rehearse, Step, Switch
@@ -60,13 +61,25 @@ class Run:
     def claimed(self) -> bool:
         return self.holder is self.operation
 
+    async def carry_out(
+        self,
+        table: steps.Table[steps.Step, steps.Seen],
+        actions: Mapping[steps.Step, Callable[[], Awaitable[Ended | None]]],
+        observe: Callable[[], steps.Seen],
+    ) -> Ended:
+        """Takes the steps that the table names, until one of them ends the operation."""
+        step = table.next_step(None, self.operation, observe())
+        while (ended := await actions[step]()) is None:
+            step = table.next_step(step, self.operation, observe())
+        return ended
+
     def step(self, name: str, total: int | None = None) -> None:
-        steps = self.refresh().steps
-        if not steps or steps[-1].name != name:
+        taken = self.refresh().steps
+        if not taken or taken[-1].name != name:
             log.info("step: %s", name, extra={"operation": self.operation.id})
-            for step in steps[-1:]:
+            for step in taken[-1:]:
                 step.waiting_for = ""
-            steps.append(Step(name, total=total))
+            taken.append(Step(name, total=total))
             self._step_started = clock.now()
             self.touch()
 

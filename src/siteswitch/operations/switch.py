@@ -1,10 +1,13 @@
-"""A planned switch, as a controller runs it at the site that is to write: check, hand it to a scribe, and follow."""
+"""A planned switch, as a controller runs it at the site that is to write. `protocol/steps/` orders its steps."""
 
 import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import AsyncExitStack, ExitStack, suppress
+from functools import partial
 
 from siteswitch.network.calls import Unreachable
-from siteswitch.operations import trial
-from siteswitch.operations.moves import MAX_PAUSE_S, await_scribe, expect_epoch, follow, start_over_if_unbegun
+from siteswitch.operations import trial, way_back
+from siteswitch.operations.moves import await_scribe, expect_epoch, follow, start_over_if_unbegun
 from siteswitch.operations.pause import Fire, Pause
 from siteswitch.operations.run import Ended, Run, counted
 from siteswitch.operations.status.gathering import Observer
@@ -13,7 +16,8 @@ from siteswitch.protocol import cases, operations
 from siteswitch.protocol.journal import DURABLE, State, Store
 from siteswitch.protocol.messages.controllers import Sync
 from siteswitch.protocol.messages.moves import Inquire, Progress
-from siteswitch.protocol.moves import Checked
+from siteswitch.protocol.moves import MAX_PAUSE_S, Checked, release_s, trial_s, way_back_of
+from siteswitch.protocol.steps.switch import TABLE, Seen, Step, has_fenced, is_scribe_lost, may_start_way_back
 from siteswitch.runtime import clock
 from siteswitch.runtime.retry import persist
 
@@ -22,25 +26,173 @@ _LEAST_ROUND_TRIPS = 4.5
 
 
 async def switch(run: Run, order: operations.Switch, observer: Observer, fire: Fire) -> Ended:
-    await start_over_if_unbegun(run)
-    unattended_s = await run.unattended_s() if run.resumed else 0
-    if not run.resumed and (ended := await _check(run, order, observer)):
-        return ended
-    checked = Checked.of(run.operation)
-    order = operations.Switch(order.to, min(order.max_pause_s, MAX_PAUSE_S), order.drain_timeout_s, checked.epoch)
-    with observer.jobs.stopped(run.site.peer_name):
-        if not (run.resumed or run.operation.part_of):  # During a way back, writes are down.
-            await observer.jobs.await_stop(run, run.site.peer_name)
-        # The scribe drains, has the old site fenced, drains the rest and opens the new epoch: see `scribe/handoff.py`.
-        pause = Pause(run, order, fire)
-        try:
-            progress = await follow(run, pause.call, order.drain_timeout_s + order.max_pause_s, pause.begin)
-            ended = await _how_it_ended(run, progress, checked)
-        finally:
-            await pause.end()
-    if ended.outcome == "done" and not run.operation.part_of and (ending := await _as_the_first(run, observer)):
+    async with AsyncExitStack() as finally_:
+        switching = _Switching(run, order, observer, fire, finally_)
+        return await run.carry_out(TABLE, switching.actions, switching.observe)
+
+
+class _Switching:
+    def __init__(
+        self, run: Run, order: operations.Switch, observer: Observer, fire: Fire, finally_: AsyncExitStack
+    ) -> None:
+        self._run, self._site, self._operation, self._order = run, run.site, run.operation, order
+        self._observer, self._fire, self._finally = observer, fire, finally_
+        self._jobs_stopped = finally_.enter_context(ExitStack())
+        self._allowed_s = min(order.max_pause_s, MAX_PAUSE_S)
+        self._unattended_s: float | None = 0
+        """How long it had no controller. None if it has lapsed."""
+        self._state: State | None = None
+        """The one that it was checked against."""
+        self._warnings = ""
+        self._pause: Pause | None = None
+        self._progress: Progress | None = None
+        self._ended: Ended | None = None
+        """How the move of the epoch did."""
+        self.actions: dict[Step, Callable[[], Awaitable[Ended | None]]] = {
+            Step.TAKE_OVER: self._take_over,
+            Step.CHECK: self._check,
+            Step.STAY: self._stay,
+            Step.TRY_THE_SITE: self._try_the_site,
+            Step.PREDICT: self._predict,
+            Step.RECORD: self._record,
+            Step.STOP_JOBS: self._stop_jobs,
+            Step.HAND_OVER: self._hand_over,
+            Step.WAIT_FOR_WRITES: self._wait_for_writes,
+            Step.RELEASE: self._release,
+            Step.AWAIT_THE_FIRST: partial(_as_the_first, run, observer),
+            Step.TRY_WRITES: self._try_writes,
+            Step.GO_BACK: self._go_back,
+            Step.GIVE_UP: self._give_up,
+            Step.END: self._end,
+        }
+
+    def observe(self) -> Seen:
+        moved_by = None
+        with suppress(Unreachable):
+            moved_by = self._site.journal.state.operation
+        return Seen(
+            resumed=self._run.resumed,
+            lapsed=self._unattended_s is None,
+            writes_here=self._state is not None and self._state.writer == self._site.name,
+            moved_here=moved_by == self._operation.id,
+            moved_back=moved_by == way_back_of(self._operation.id),
+            progress=self._progress,
+            done=self._ended is not None and self._ended.outcome == "done",
+        )
+
+    async def _take_over(self) -> None:
+        await start_over_if_unbegun(self._run)
+        self._unattended_s = await self._run.unattended_s() if self._run.resumed else 0
+
+    async def _check(self) -> None:
+        run, order = self._run, self._order
+        run.step(operations.CHECK)
+        self._state = await _state_or_refuse(run, order)
+        # A way back waits for no order: writes are down, and any other would wait for its switch.
+        waited = not self._operation.part_of and await wait_for_moves_away(run, order)
+        if waited:
+            run.step(operations.CHECK)
+        if waited or self._state.writer == self._site.name:
+            self._state = await _state_or_refuse(run, order)
+
+    async def _stay(self) -> Ended:
+        self._operation.write_pause_seconds = 0
+        return await _as_the_first(self._run, self._observer) or Ended("done", f"{self._site.name} already writes.")
+
+    async def _try_the_site(self) -> None:
+        assert self._state
+        operation = self._operation
+        self._warnings = await trial.before_switch(self._run, self._order, self._state, self._observer.survey)
+        if operation.unprotected_tables and (tables := self._site.stores.tables()):
+            # The survey's list may be from before an `adopt`. The check has shown that both sites protect the same.
+            protected = (await tables.layout()).protected
+            operation.unprotected_tables = [name for name in operation.unprotected_tables if name not in protected]
+
+    async def _predict(self) -> Ended:
+        predicted = await _predict_pause(self._run, self._order, self._observer)
+        return Ended(predicted.outcome, predicted.happened + self._warnings, predicted.next_step)
+
+    async def _record(self) -> None:
+        assert self._state
+        Checked(self._state.operation, self._state.epoch).note_in(self._operation)
+        await self._run.save()
+        # Should this site be lost, the other ends the switch.
+        self._site.tasks.spawn(self._run.colleagues.call_peer(Sync(), 5))
+
+    async def _stop_jobs(self) -> None:
+        jobs, old = self._observer.jobs, self._site.peer_name
+        self._jobs_stopped.enter_context(jobs.stopped(old))
+        if not (self._run.resumed or self._operation.part_of):  # During a way back, writes are down.
+            await jobs.await_stop(self._run, old)
+
+    async def _hand_over(self) -> None:
+        """The scribe drains, has the old site fenced, drains the rest and opens the epoch: see `scribe/handoff.py`."""
+        run, operation, timeout_s = self._run, self._operation, self._order.drain_timeout_s
+        order = operations.Switch(self._order.to, self._allowed_s, timeout_s, operation.checked_in)
+        self._pause = pause = Pause(run, order, self._fire)
+        self._finally.push_async_callback(pause.end)
+        self._progress = progress = await follow(run, pause.call, timeout_s + self._allowed_s, pause.begin)
+        if progress and progress.outcome == "done":
+            operation.write_pause_seconds, operation.held_s = progress.pause_s or 0, progress.held_s
+            await self._site.journal.survey()
+            behind = ", ".join(operation.unprotected_tables)
+            told = f"but all that was written to {behind} has stayed behind" if behind else "and none was lost"
+            self._ended = _moved(run, f"Writes have moved, {told}.{progress.reason and f' {progress.reason}.'}")
+        elif not (has_fenced(operation) or is_scribe_lost(progress)):
+            operation.write_pause_seconds, self._ended = 0, _aborted(progress)
+
+    async def _wait_for_writes(self) -> None:
+        checked, lost = Checked.of(self._operation), is_scribe_lost(self._progress)
+        now, barred = await _await_either_site(self._run, fenced=has_fenced(self._operation))
+        if now and now.writer == self._site.name:
+            self._ended = _moved(self._run, "Writes have moved.")
+        elif lost and now and checked.is_overtaken(now):
+            overtaken = "A later move has overtaken the switch, which may have finished."
+            self._ended = Ended("unknown", overtaken, "See `history`.")
+        elif lost and not (barred or (now and checked.is_sealed(now))):
+            self._ended = Ended("unknown", "Contact was lost in the middle of the switch.", "Ask `status`.")
+        else:
+            self._ended = _aborted(self._progress)
+
+    async def _release(self) -> None:
+        assert self._pause
+        used_s = max(self._used_s, self._pause.seconds) + (self._unattended_s or 0)
+        await self._pause.release(release_s(used_s) if self.observe().moved_here else None)
+        self._jobs_stopped.close()
+
+    @property
+    def _paused_s(self) -> float:
+        return (self._operation.held_s or 0) + (self._operation.write_pause_seconds or 0)
+
+    @property
+    def _tried_s(self) -> float:
+        steps = self._run.refresh().steps
+        return sum(step.seconds for step in steps if step.name in (operations.TRY, operations.RETURN))
+
+    @property
+    def _used_s(self) -> float:
+        return self._paused_s + self._tried_s
+
+    async def _try_writes(self) -> Ended | None:
+        patience_s = trial_s(self._used_s + (self._unattended_s or 0), self._allowed_s - self._paused_s)
+        self._run.step(operations.TRY)
+        if not (failure := await trial.after_switch(self._site, self._observer.survey, self._operation.id, patience_s)):
+            return self._ended
+        self._operation.trial_failure = failure
+        return None
+
+    async def _go_back(self) -> Ended:
+        operation, before_s = self._operation, self._operation.write_pause_seconds or 0
+        ending = await way_back.go_back(self._run, self._used_s, start=may_start_way_back(operation, self.observe()))
+        down_s = before_s + self._tried_s + (self._unattended_s or 0)
+        operation.write_pause_seconds = max(operation.write_pause_seconds or 0, down_s)
         return ending
-    return await trial.after_switch(run, order, observer.survey, ended, unattended_s)
+
+    async def _give_up(self) -> Ended:
+        return way_back.stuck(self._run, self._operation.trial_failure or "")
+
+    async def _end(self) -> Ended | None:
+        return self._ended
 
 
 async def _as_the_first(run: Run, observer: Observer) -> Ended | None:
@@ -54,60 +206,12 @@ async def _as_the_first(run: Run, observer: Observer) -> Ended | None:
     return await trial.after_stuck_switch(run, observer.survey, first.id)
 
 
-async def _check(run: Run, order: operations.Switch, observer: Observer) -> Ended | None:
-    """None if the switch is to go ahead. That is then on record."""
-    site, operation = run.site, run.operation
-    run.step(operations.CHECK)
-    state = await _state_or_refuse(run, order)
-    # A way back waits for no order: writes are down, and any other would wait for its switch.
-    waited = not operation.part_of and await wait_for_moves_away(run, order)
-    if waited:
-        run.step(operations.CHECK)
-    if waited or state.writer == site.name:
-        state = await _state_or_refuse(run, order)
-    if state.writer == site.name:
-        operation.write_pause_seconds = 0
-        return await _as_the_first(run, observer) or Ended("done", f"{site.name} already writes.")
-    warnings = await trial.before_switch(run, order, state, observer.survey)
-    if operation.unprotected_tables and (tables := site.stores.tables()):
-        # The survey's list may be from before an `adopt`. The check has shown that both sites protect the same tables.
-        protected = (await tables.layout()).protected
-        operation.unprotected_tables = [name for name in operation.unprotected_tables if name not in protected]
-    if order.dry_run:
-        predicted = await _predict_pause(run, order, observer)
-        return Ended(predicted.outcome, predicted.happened + warnings, predicted.next_step)
-    Checked(state.operation, state.epoch).note_in(operation)
-    await run.save()
-    site.tasks.spawn(run.colleagues.call_peer(Sync(), 5))  # Should this site be lost, the other ends the switch.
-    return None
-
-
-async def _how_it_ended(run: Run, progress: Progress | None, checked: Checked) -> Ended:
-    site, operation = run.site, run.operation
-    if progress and progress.outcome == "done":
-        operation.write_pause_seconds, operation.held_s = progress.pause_s or 0, progress.held_s
-        await site.journal.survey()
-        behind = ", ".join(operation.unprotected_tables)
-        told = f"but all that was written to {behind} has stayed behind" if behind else "and none was lost"
-        return _moved(run, f"Writes have moved, {told}.{progress.reason and f' {progress.reason}.'}")
-    fenced = any(step.name == operations.FENCE for step in operation.steps)
-    # A scribe that was told to end a switch before it began may have carried it out in an earlier life.
-    lost = not (progress and progress.outcome and progress.step != operations.CHECK)
-    if fenced or lost:
-        now, barred = await _wait_for_writes(run, fenced=fenced)
-        if now and now.writer == site.name:
-            return _moved(run, "Writes have moved.")
-        if lost and now and checked.is_overtaken(now):
-            return Ended("unknown", "A later move has overtaken the switch, which may have finished.", "See `history`.")
-        if lost and not (barred or (now and checked.is_sealed(now))):
-            return Ended("unknown", "Contact was lost in the middle of the switch.", "Ask `status`.")
-    else:
-        operation.write_pause_seconds = 0
+def _aborted(progress: Progress | None) -> Ended:
     why = progress.reason if progress and progress.outcome else "its scribe was lost"
     return Ended("aborted", f"The switch was aborted: {why}.", "See `status`, then run the same command again.")
 
 
-async def _wait_for_writes(run: Run, *, fenced: bool) -> tuple[State | None, bool]:
+async def _await_either_site(run: Run, *, fenced: bool) -> tuple[State | None, bool]:
     """The old site either sees our opening or opens a later epoch itself. Notes how long writes paused.
 
     Returns the state by then, and whether its scribe has said that it will not hand over.

@@ -18,6 +18,14 @@ SHORT_S = 1.0
 """The longest drain after the fence that is accepted without an apology."""
 LONGEST_HANDOFF_S = 45.0
 """For held writes and the fence together. The rest of the promised minute is for the trial writes and the way back."""
+MAX_PAUSE_S = 60.0
+FIRST_WRITE_S = 10.0
+SETTLING_S = 3.0
+"""A store or a guard that has just been started gets this long."""
+_TURNING_S = 1.5
+"""For the way back's own check."""
+_LEAST_WAY_BACK_S = 10.0
+_MOST_RELEASE_S = 20.0
 HUNG_S = 20.0
 _QUICK_S = 0.08
 """Accepted at once. What is accepted then doubles in this time, or sooner under a short drain timeout:"""
@@ -64,6 +72,26 @@ class Checked:
 def way_back_of(switch: str) -> str:
     """The id of a switch's way back."""
     return f"{switch[:40]}-{hashlib.sha256(switch.encode()).hexdigest()[:12]}-back"
+
+
+def _spare_s(used_s: float) -> float:
+    """What is left of the promised minute beside a way back, once writes have been down for `used_s`."""
+    return MAX_PAUSE_S - used_s - _TURNING_S - _LEAST_WAY_BACK_S
+
+
+def release_s(used_s: float) -> float:
+    """How long the trial writes wait for the `resume` hooks, which they may need. Slower ones go on beside them."""
+    return max(0, min(_MOST_RELEASE_S, _spare_s(used_s) - FIRST_WRITE_S))
+
+
+def trial_s(used_s: float, allowed_s: float) -> float:
+    """How long the new site has to take a write of each kind. `allowed_s` is what is left of the order's pause."""
+    return max(SETTLING_S, min(FIRST_WRITE_S, allowed_s / 2, _spare_s(used_s)))
+
+
+def way_back_s(used_s: float) -> float:
+    """The order's limit is for its own fence. Staying would be a pause with no end, so the way back is always tried."""
+    return _LEAST_WAY_BACK_S + max(_spare_s(used_s), 0)
 
 
 def is_backlog_small(versions_behind: int, left: Mapping[Copied, Left], *, patient: bool) -> bool:

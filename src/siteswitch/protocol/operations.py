@@ -94,6 +94,7 @@ HOLD = "hold requests"
 TURN, STOP_JOBS = "wait for an earlier operation", "stop the jobs"
 PRELUDE = CHECK, TURN, STOP_JOBS
 """The steps that leave nothing to undo."""
+TRY, RETURN = "write through a guard", "switch back"
 SAVE, REPAIR = "save the stranded writes", "repair"
 
 
@@ -241,6 +242,9 @@ class Operation(Struct):
 
     def leave_unchecked(self, shards: Iterable[int]) -> None:
         self.resume["unchecked"] = " ".join(map(str, sorted(shards)))
+
+    def has_step(self, name: str) -> bool:
+        return any(step.name == name for step in self.steps)
 
     @property
     def begun(self) -> bool:

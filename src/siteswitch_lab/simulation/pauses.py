@@ -3,12 +3,18 @@
 Time does not count while the site that must take the writes cannot, nor while it recovers from that. It is the old
 site until the journal names the new one. So a new site that fails before then excuses nothing, and nor does any
 part that writes do not need.
+
+A new site may open its databases and still take no writes. So the promised minute is also timed at the clients.
 """
 
 import asyncio
+import math
+from bisect import bisect
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 from siteswitch.protocol import operations
+from siteswitch_lab.simulation.clients import KEYS, Attempt
 from siteswitch_lab.simulation.layout import SITES
 from siteswitch_lab.simulation.operator import Command
 from siteswitch_lab.simulation.world import World
@@ -17,6 +23,9 @@ _TICK_SECONDS = 0.02
 _SLACK_SECONDS = 0.1
 _RECOVERY_SECONDS = 4.0
 """For a call that a fault swallowed to time out, and for an election."""
+_PROMISED_SECONDS = 60
+_UNTRIED_SECONDS = 5.0
+"""Once no client has tried for this long, nothing shows that writes are still down."""
 
 
 @dataclass
@@ -28,12 +37,25 @@ class _Pause:
     counted: float = 0.0
 
 
+def _down_until(fence: float, attempts: list[Attempt]) -> float:
+    since = [attempt for attempt in attempts if attempt.start >= fence]
+    tried_until = fence
+    for attempt in since:
+        if attempt.start > tried_until + _UNTRIED_SECONDS:
+            break
+        tried_until = max(tried_until, attempt.end if attempt.end < math.inf else attempt.start)
+    return min([tried_until, *(attempt.end for attempt in since if attempt.outcome == "acknowledged")])
+
+
 class PauseWatch:
     def __init__(self, world: World, commands: list[Command]) -> None:
         self._world, self._commands = world, commands
         self._disabled_at = dict.fromkeys(SITES, -_RECOVERY_SECONDS)
         self._scribes = {site: world.named(site, "scribe")[0] for site in SITES}
         """The one that was last in office."""
+        self._fences: list[_Pause] = []
+        self._hindered: dict[str, list[float]] = {site: [] for site in SITES}
+        """The ticks at which no switch could have gone back to that site."""
 
     async def run(self) -> None:
         world, pause, writing = self._world, None, None
@@ -42,12 +64,16 @@ class PauseWatch:
             if state := world.state():
                 self._scribes[state.writer] = state.scribe
             self._disabled_at |= {site: world.loop.now for site in SITES if not self._can_write(site)}
+            for site in {fence.site for fence in self._fences}:
+                if not self._can_go_back(site):
+                    self._hindered[site].append(world.loop.now)
             was_writing, writing = writing, self._writing()
             if writing and pause:
                 world.events.reach("a switch's pause was timed", f"{pause.counted:.2f} s of {pause.allowed}")
                 pause = None
             elif was_writing and not writing:
                 pause = self._begin(*was_writing)
+                self._fences += [pause] if pause else []
             if pause and not self._is_excused(pause):
                 pause.counted += _TICK_SECONDS
                 if pause.counted > pause.allowed + _SLACK_SECONDS:
@@ -56,6 +82,25 @@ class PauseWatch:
                     )
                     world.events.offend("planned_switch", f"{paused}, though they could go on")
                     pause = None
+
+    def outages(self, attempts: list[Attempt]) -> Iterator[str]:
+        """Each kind of put that clients tried in vain from a switch's fence until after the promised minute."""
+        plain = [attempt for attempt in attempts if not (attempt.change.deleted or attempt.change.condition)]
+        for fence in self._fences:
+            for kind in sorted({kind for kind, _ in KEYS}):
+                until = _down_until(fence.start, [attempt for attempt in plain if attempt.change.key[0] == kind])
+                hindered = self._hindered[fence.site]
+                excused = _TICK_SECONDS * (bisect(hindered, until) - bisect(hindered, fence.start))
+                if (down := until - fence.start - excused) > _PROMISED_SECONDS:
+                    yield f"no put of a {kind} was taken for {down:.1f} s after a switch fenced at {fence.start:.2f} s"
+
+    def _can_go_back(self, site: str) -> bool:
+        """The other site's body stores may be what has failed, and a controller at either site will do."""
+        world = self._world
+        bodies = [server for role in ("content", "blobs") for server in world.storage.sites[site].servers[role]]
+        recovered = all(world.loop.now >= moment + _RECOVERY_SECONDS for moment in self._disabled_at.values())
+        tended = any(world.process(name).running for name in world.named(None, "controller"))
+        return recovered and tended and all(not server.down and server.process.running for server in bodies)
 
     def _writing(self) -> tuple[str, int] | None:
         """The site whose databases are all open in the newest epoch that any database knows."""

@@ -146,7 +146,8 @@ async def _story(loop: VirtualLoop, events: Events, seed: int, layout: Layout | 
     _install(world)
     for name in world.nodes:
         world.start(name)
-    _kept.append(asyncio.create_task(PauseWatch(world, operator.commands).run()))
+    pauses = PauseWatch(world, operator.commands)
+    _kept.append(asyncio.create_task(pauses.run()))
     await asyncio.sleep(1.5)
     await script(world, clients, faults, operator)
     await faults.finish()
@@ -159,6 +160,8 @@ async def _story(loop: VirtualLoop, events: Events, seed: int, layout: Layout | 
             events.offend("progress", str(stuck))
     for promise, why in (*Promises(world, clients.record, operator.commands, faults).offences(), *custody.offences()):
         events.offend(promise, why)
+    for why in pauses.outages(clients.record.attempts):
+        events.offend("planned_switch", why)
     paths.count_repairs(world, operator.writer)
     answers = [(a.end, a.outcome, a.version) for a in clients.record.attempts], [r.end for r in clients.record.reads]
     return hashlib.sha256(repr((answers, loop.steps)).encode()).hexdigest()[:16]

@@ -1,0 +1,83 @@
+"""A switch whose new site takes no writes goes back by an ordinary planned switch, within the promised minute.
+
+Taking the epoch back in any other way could lose a write that the new site had acknowledged. A controller of either
+site can order the way back. It has one id whoever does, so it happens once.
+"""
+
+import asyncio
+import contextlib
+
+from siteswitch.operations.run import Ended, Run
+from siteswitch.protocol.messages import Call, Reply
+from siteswitch.protocol.messages.controllers import Start, Watch
+from siteswitch.protocol.messages.moves import Inherit, Inquire, Progress
+from siteswitch.protocol.moves import SETTLING_S, way_back_of, way_back_s
+from siteswitch.protocol.operations import RETURN, Switch
+from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.retry import persist
+
+_ASK_S = 1.5
+
+
+async def go_back(run: Run, used_s: float, *, start: bool) -> Ended:
+    """Follows the way back to its end, having ordered it if `start`. Writes have been down for `used_s`."""
+    site, operation, old = run.site, run.operation, _old_site(run)
+    id_, failure, half_s = way_back_of(operation.id), operation.trial_failure or "", way_back_s(used_s) / 2
+    why = f"The way back from switch {operation.id}."
+    order = Switch(old, half_s, half_s, accept_untried=True, why=why) if start else None
+    run.step(RETURN)
+    with contextlib.suppress(*FAULTS):
+        await asyncio.wait_for(run.save(), 1)
+    reason = None
+    with contextlib.suppress(*FAULTS):
+        reason = await persist(lambda: _through_a_controller(run, id_, order), SETTLING_S)
+    with contextlib.suppress(*FAULTS):
+        await site.journal.survey()
+        if reason is None and order and site.journal.state.operation == operation.id:
+            reason = await _through_a_scribe(run, id_, Switch(old, half_s, half_s, site.journal.state.epoch))
+            await site.journal.survey()
+    if site.journal.state.operation == id_:
+        happened = f"The switch was aborted: {failure} So writes have been switched back, and none was lost."
+        return Ended("aborted", happened, "Mend that, then run the same command again.")
+    if site.journal.state.operation != operation.id:
+        return Ended("unknown", f"{failure} A later move has overtaken the switch.", "See `history`.")
+    return stuck(run, f"{failure} Switching back failed{f': {reason}' if reason else '.'}")
+
+
+def stuck(run: Run, happened: str) -> Ended:
+    return Ended("needs_attention", happened, f"Mend that now, or run `failover --to {_old_site(run)}`.")
+
+
+def _old_site(run: Run) -> str:
+    order = run.operation.order
+    assert isinstance(order, Switch)
+    return run.site.config.peer_of(order.to)
+
+
+async def _through_a_controller(run: Run, id_: str, order: Switch | None) -> str | None:
+    """What it said of its end. None if the old site has no such operation."""
+
+    async def ask(call: Call[Reply], timeout_s: float) -> Reply:
+        if _old_site(run) == run.site.name:
+            return await run.site.network.call(run.operation.controller, call, timeout_s)
+        return await run.colleagues.call_peer(call, timeout_s)
+
+    if order:
+        await ask(Start(id_, order, run.operation.who, part_of=run.operation.id), 7.0)
+    back = await ask(Watch(id_, 0, 0), 3.0)
+    while back and back.outcome is None:
+        back = await ask(Watch(id_, back.revision, 1.0), 3.0)
+    return back.reason if back else None
+
+
+async def _through_a_scribe(run: Run, id_: str, order: Switch) -> str | None:
+    """The old site's controllers only check it, and it wrote a moment ago. The drain alone keeps every write."""
+    site, scribes = run.site, list(run.site.config.places[order.to].scribes)
+    told = await site.journal.ask(Inquire(id_), _ASK_S, nodes=scribes)
+    if not (scribe := max((name for name in scribes if name in told), key=lambda n: bool(told[n]), default=None)):
+        return None
+    progress: Progress | None = None
+    while not (progress and progress.outcome):
+        call = Inherit(id_, order, progress.step if progress else "", begun=progress is not None)
+        progress = await site.network.call(scribe, call, _ASK_S)
+    return f"{progress.reason}."
