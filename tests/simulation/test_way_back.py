@@ -26,17 +26,17 @@ def hook(world, when, seconds):
     log = []
 
     async def execute(command, event, *_):
-        await asyncio.sleep(command[0])
-        command[1].append(event)
+        await asyncio.sleep(command[1])
+        command[2].append(event)
         return True, ""
 
     hooks._execute = execute  # The script has a process of its own.
-    world.config.hooks[when] = Hook([when], ["switch"], [seconds, log], timeout_s=600)
+    world.config.hooks[when] = Hook([when], ["switch"], ["true", seconds, log], timeout_s=600)
     return log
 
 
-async def switch_to_a_full_bucket(world, clients, operator, once_open=lambda: None):
-    """Returns the switch's record at east, 90 s after west has opened."""
+async def switch_to_a_full_bucket(world, clients, faults, operator, once_open=lambda: None):
+    """Returns the switch's record at east. A client uploads a file each second, from when west opens."""
 
     async def upload():
         while True:
@@ -51,14 +51,17 @@ async def switch_to_a_full_bucket(world, clients, operator, once_open=lambda: No
     await asyncio.sleep(5)
     bucket, uploads = world.storage.sites["west"].bodies["blobs"], Tasks()
     usual, bucket.put = bucket.put, put
-    order = asyncio.create_task(operator.order(Switch("west"), 100))
-    while operator.writer == "east":
-        await asyncio.sleep(0.01)
-    uploading = asyncio.create_task(upload())
-    once_open()
-    await asyncio.sleep(90)
-    uploading.cancel()
-    await order
+    with faults._in_force("a bucket is full", "west"):
+        order = asyncio.create_task(operator.order(Switch("west"), 75))
+        while operator.writer == "east":
+            await asyncio.sleep(0.01)
+        uploading = asyncio.create_task(upload())
+        once_open()
+        await order
+        while operator.writer == "west" and world.loop.now < 75:
+            await asyncio.sleep(0.1)
+        await asyncio.sleep(3)
+        uploading.cancel()
     bucket.put = usual
     world.config.hooks.clear()
     return await world.storage.sites["east"].casebook.operation("op1")
@@ -71,10 +74,9 @@ def offences(script):
 async def release_slowly(world, clients, faults, operator):
     hook(world, "pause", 0)
     released = hook(world, "resume", 70)
-    switch = await switch_to_a_full_bucket(world, clients, operator)
+    switch = await switch_to_a_full_bucket(world, clients, faults, operator)
     assert (switch.outcome, switch.writer, len(released)) == ("aborted", "east", 1), switch.reason
     assert switch.write_pause_seconds == pytest.approx(70, abs=2)  # Whatever the hook held waited for it.
-    operator.commands[0].disturbed = True  # So its report may name more than the minute.
 
 
 def test_slow_resume_hooks_do_not_hold_up_the_way_back():
@@ -88,7 +90,7 @@ async def lose_the_controller(after_s, how, world, clients, faults, operator):
         asyncio.get_running_loop().call_later(after_s, strike)
 
     after = hook(world, "after", 0)
-    switch = await switch_to_a_full_bucket(world, clients, operator, lose)
+    switch = await switch_to_a_full_bucket(world, clients, faults, operator, lose)
     world.start("west-controller-0") if how == "killed" else world.loop.resume(world.process("west-controller-0"))
     await asyncio.sleep(10)
     return switch, after
@@ -117,7 +119,7 @@ async def lose_the_old_controller(moment, world, clients, faults, operator):
         return await call(node, message, timeout_s)
 
     call, world.network.call = world.network.call, watching
-    await switch_to_a_full_bucket(world, clients, operator)
+    await switch_to_a_full_bucket(world, clients, faults, operator)
     world.start("east-controller-0")
     await asyncio.sleep(10)
 
@@ -160,8 +162,7 @@ def test_a_lost_controller_is_no_reason_to_go_back(how):
 
 async def await_every_hook(world, clients, faults, operator):
     hook(world, "resume", 70)
-    await switch_to_a_full_bucket(world, clients, operator)
-    operator.commands[0].disturbed = True
+    await switch_to_a_full_bucket(world, clients, faults, operator)
 
 
 @pytest.mark.parametrize(
