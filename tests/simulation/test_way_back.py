@@ -68,7 +68,10 @@ async def switch_to_a_full_bucket(world, clients, faults, operator, once_open=la
 
 
 def offences(script):
-    return [(promise, why.partition(" for ")[0]) for promise, why in run_script(script, Layout()).offences]
+    return [
+        (promise, why.partition(": ")[2].partition(" for ")[0])
+        for promise, why in run_script(script, Layout()).offences
+    ]
 
 
 async def release_slowly(world, clients, faults, operator):
