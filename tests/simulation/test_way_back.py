@@ -113,28 +113,44 @@ def test_the_old_site_goes_back_if_the_switch_s_controller_is_lost(after_s, how)
     assert offences(partial(go_back_without_it, after_s, how)) == []
 
 
-async def lose_the_old_controller(moment, world, clients, faults, operator):
+async def lose_the_old_controller(moment, away_s, world, clients, faults, operator):
     async def watching(node, message, timeout_s):
         if isinstance(message, moment) and message.order.to == "east":
             world.network.call = call
-            world.kill("east-controller-0")
-            await asyncio.sleep(0)
+            world.loop.call_soon(struck.set)
+            await asyncio.sleep(0.001)
         return await call(node, message, timeout_s)
 
-    call, world.network.call = world.network.call, watching
+    async def strike():
+        await struck.wait()
+        world.kill("east-controller-0")
+        await asyncio.sleep(away_s)
+        world.start("east-controller-0")
+
+    call, world.network.call, struck = world.network.call, watching, asyncio.Event()
+    striking = asyncio.create_task(strike())
     await switch_to_a_full_bucket(world, clients, faults, operator)
-    world.start("east-controller-0")
+    await striking
     await asyncio.sleep(10)
 
 
-async def go_back_by_a_scribe(moment, world, clients, faults, operator):
-    await lose_the_old_controller(moment, world, clients, faults, operator)
+async def go_back_once_it_has_restarted(moment, world, clients, faults, operator):
+    await lose_the_old_controller(moment, 8, world, clients, faults, operator)
     assert (operator.commands[0].operation.outcome, world.state().operation) == ("aborted", way_back_of("op1"))
 
 
 @pytest.mark.parametrize("moment", [Start, Inherit])
-def test_the_way_back_needs_no_controller_at_the_old_site(moment):
-    assert offences(partial(go_back_by_a_scribe, moment)) == []
+def test_the_way_back_outlasts_a_restart_of_the_old_site_s_controller(moment):
+    assert offences(partial(go_back_once_it_has_restarted, moment)) == []
+
+
+async def stay_since_nobody_can_check_the_old_site(world, clients, faults, operator):
+    await lose_the_old_controller(Inherit, 80, world, clients, faults, operator)
+    assert (operator.commands[0].operation.outcome, world.state().operation) == ("needs_attention", "op1")
+
+
+def test_a_way_back_does_not_start_after_its_switch_has_ended():
+    assert offences(stay_since_nobody_can_check_the_old_site) == []
 
 
 async def stay(how, world, clients, faults, operator):
@@ -173,9 +189,9 @@ async def await_every_hook(world, clients, faults, operator):
     [
         ((switching, "release_s"), lambda _: None, await_every_hook),
         ((lost_target, "try_writes"), lambda *_: asyncio.sleep(0, ""), partial(lose_the_controller, 0, "killed")),
-        ((way_back, "_through_a_scribe"), lambda *_: asyncio.sleep(0), partial(lose_the_old_controller, Start)),
+        ((way_back, "_RESTART_S"), 3, partial(lose_the_old_controller, Start, 8)),
     ],
-    ids=["hooks beside the trial", "the old site's trial", "the old site's scribe"],
+    ids=["hooks beside the trial", "the old site's trial", "waiting for a restart"],
 )
 def test_the_clients_show_a_longer_outage_without_each_safeguard(monkeypatch, safeguard, without, script):
     monkeypatch.setattr(*safeguard, without)

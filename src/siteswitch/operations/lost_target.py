@@ -8,13 +8,11 @@ from siteswitch.operations.moves import await_scribe
 from siteswitch.operations.pause import Fire
 from siteswitch.operations.run import Ended, Run
 from siteswitch.operations.status.survey import Survey
-from siteswitch.protocol.messages.auditors import Ping
 from siteswitch.protocol.messages.moves import Inquire
 from siteswitch.protocol.moves import MAX_PAUSE_S, Checked, trial_s, way_back_of
 from siteswitch.protocol.operations import FENCE, HOLD, Operation
 from siteswitch.runtime import clock
 from siteswitch.site import Site
-from siteswitch.site.auditors import in_turn
 
 _ASK_S = 1.5
 
@@ -52,22 +50,16 @@ def has_gone_back(site: Site, switch: Operation) -> bool:
 async def try_writes(run: Run, survey: Survey) -> str | None:
     """Tries the other site, to which the switch has moved the writes, in place of its own controllers.
 
-    Returns why it takes none, or "" if the switch is not to go back. None if that cannot be told now: silence alone
-    proves nothing, since the sites may only be cut off from each other.
+    Returns why it takes none, or "" if the switch is not to go back. None if that cannot be told now: only its
+    auditors' own word counts, since the sites may be cut off from each other.
     """
     site, switch = run.site, run.operation
     if switch.outcome or switch.part_of or await run.unattended_s() is None:
         return ""
-    if not await _can_be_tried(site):
-        return None
-    failure = await trial.after_switch(site, survey, switch.id, trial_s(_down_s(run), MAX_PAUSE_S))
-    return failure if not failure or await _can_be_tried(site) else None
-
-
-async def _can_be_tried(site: Site) -> bool:
-    auditors, scribe = in_turn(site.config, site.peer_name), site.journal.state.scribe
-    told = await site.journal.ask(Ping(), _ASK_S, lambda told: scribe in told and len(told) > 1, [scribe, *auditors])
-    return scribe in told and len(told) > 1
+    if not await trial.after_switch(site, survey, switch.id, trial_s(_down_s(run), MAX_PAUSE_S)):
+        return ""
+    reported = [found for found in (await survey.ask(site.peer_name, "write")).problems if found.severity == "outage"]
+    return trial.failure(site.peer_name, reported) if reported else None
 
 
 def _down_s(run: Run) -> float:

@@ -20,6 +20,7 @@ from siteswitch.protocol.messages.moves import Inquire, Progress
 from siteswitch.protocol.moves import MAX_PAUSE_S
 from siteswitch.protocol.versions import epoch_of
 from siteswitch.runtime import clock
+from siteswitch.runtime.faults import FAULTS
 from siteswitch.site import Site
 
 _SCRIBE_SILENT_S = 3.0
@@ -44,11 +45,23 @@ async def start_over_if_unbegun(run: Run) -> None:
         told = await site.journal.ask(Inquire(operation.id), _SCRIBE_SILENT_S, nodes=scribes)
         if len(told) < len(scribes) or any(told.values()):
             return
-    if await run.unattended_s() is not None and site.journal.state.epoch == epoch_of(operation.position):
+    holds = await run.unattended_s() is not None and not await _has_switch_ended(run)
+    if holds and site.journal.state.epoch == epoch_of(operation.position):
         run.resumed, run.has_rival = False, checked
     elif not checked:
         why = "Its controller stopped before it began, and nothing shows that the order still holds."
         raise Ended("refused", why, "See `status` before you decide again.")
+
+
+async def _has_switch_ended(run: Run) -> bool:
+    """For a way back. Its switch's `after` hooks have then sent the traffic to the other site."""
+    if not (id_ := run.operation.part_of):
+        return False
+    with contextlib.suppress(*FAULTS):
+        async with asyncio.timeout(_SCRIBE_SILENT_S):
+            await run.colleagues.pull()
+    switch = await run.site.stores.casebook.operation(id_)
+    return bool(switch and (switch.outcome or any(hook.when == "after" for hook in switch.hooks)))
 
 
 async def _choose_scribe(run: Run) -> str | None:

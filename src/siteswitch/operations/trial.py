@@ -84,7 +84,7 @@ async def _writers_ways_in(run: Run, order: operations.Switch | operations.Rehea
 async def after_switch(site: Site, survey: Survey, switch: str, patience_s: float) -> str:
     """Why the site that this switch has made the writer, which may be the other one, takes no writes."""
     problems = await _first_writes(site, survey, switch, patience_s, ask_guards=True)
-    return _failure(site.journal.state.writer, problems) if problems else ""
+    return failure(site.journal.state.writer, problems) if problems else ""
 
 
 async def after_stuck_switch(run: Run, survey: Survey, switch: str) -> Ended | None:
@@ -94,10 +94,10 @@ async def after_stuck_switch(run: Run, survey: Survey, switch: str) -> Ended | N
     else:
         run.step(TRY)
         problems = await _first_writes(run.site, survey, switch, FIRST_WRITE_S, ask_guards=True)
-    return stuck(run, _failure(run.site.name, problems)) if problems else None
+    return stuck(run, failure(run.site.name, problems)) if problems else None
 
 
-def _failure(writer: str, problems: list[Problem]) -> str:
+def failure(writer: str, problems: list[Problem]) -> str:
     return f"{writer} took over, but cannot take every kind of write. {readiness.summary(problems)}"
 
 

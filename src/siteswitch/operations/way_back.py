@@ -10,13 +10,15 @@ import contextlib
 from siteswitch.operations.run import Ended, Run
 from siteswitch.protocol.messages import Call, Reply
 from siteswitch.protocol.messages.controllers import Start, Watch
-from siteswitch.protocol.messages.moves import Inherit, Inquire, Progress
-from siteswitch.protocol.moves import SETTLING_S, way_back_of, way_back_s
+from siteswitch.protocol.messages.moves import Inquire
+from siteswitch.protocol.moves import way_back_of, way_back_s
 from siteswitch.protocol.operations import RETURN, Switch
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import persist
 
 _ASK_S = 1.5
+_RESTART_S = 15.0
+"""For a controller of the old site to come back. Only one can tell whether the application still runs there."""
 
 
 async def go_back(run: Run, used_s: float, *, start: bool) -> Ended:
@@ -28,14 +30,12 @@ async def go_back(run: Run, used_s: float, *, start: bool) -> Ended:
     run.step(RETURN)
     with contextlib.suppress(*FAULTS):
         await asyncio.wait_for(run.save(), 1)
-    reason = None
-    with contextlib.suppress(*FAULTS):
-        reason = await persist(lambda: _through_a_controller(run, id_, order), SETTLING_S)
+    try:
+        reason = await persist(lambda: _through_a_controller(run, id_, order), _RESTART_S)
+    except FAULTS:
+        reason = await _await_its_scribe(run, id_)
     with contextlib.suppress(*FAULTS):
         await site.journal.survey()
-        if reason is None and order and site.journal.state.operation == operation.id:
-            reason = await _through_a_scribe(run, id_, Switch(old, half_s, half_s, site.journal.state.epoch))
-            await site.journal.survey()
     if site.journal.state.operation == id_:
         happened = f"The switch was aborted: {failure} So writes have been switched back, and none was lost."
         return Ended("aborted", happened, "Mend that, then run the same command again.")
@@ -70,14 +70,11 @@ async def _through_a_controller(run: Run, id_: str, order: Switch | None) -> str
     return back.reason if back else None
 
 
-async def _through_a_scribe(run: Run, id_: str, order: Switch) -> str | None:
-    """The old site's controllers only check it, and it wrote a moment ago. The drain alone keeps every write."""
-    site, scribes = run.site, list(run.site.config.places[order.to].scribes)
-    told = await site.journal.ask(Inquire(id_), _ASK_S, nodes=scribes)
-    if not (scribe := max((name for name in scribes if name in told), key=lambda n: bool(told[n]), default=None)):
-        return None
-    progress: Progress | None = None
-    while not (progress and progress.outcome):
-        call = Inherit(id_, order, progress.step if progress else "", begun=progress is not None)
-        progress = await site.network.call(scribe, call, _ASK_S)
-    return f"{progress.reason}."
+async def _await_its_scribe(run: Run, id_: str) -> str | None:
+    """One that has been given the way back finishes it with no controller."""
+    scribes = list(run.site.config.places[_old_site(run)].scribes)
+    while True:
+        told = [word for word in (await run.site.journal.ask(Inquire(id_), _ASK_S, nodes=scribes)).values() if word]
+        if all(word.outcome for word in told):
+            return next((f"{word.reason}." for word in told if word.reason), None)
+        await asyncio.sleep(0.1)

@@ -95,11 +95,11 @@ class PauseWatch:
                     yield f"no put of a {kind} was taken for {down:.1f} s after a switch fenced at {fence.start:.2f} s"
 
     def _can_go_back(self, site: str) -> bool:
-        """The other site's body stores may be what has failed, and a controller at either site will do."""
+        """The other site's body stores may be what has failed, and its controllers are not needed."""
         world = self._world
         bodies = [server for role in ("content", "blobs") for server in world.storage.sites[site].servers[role]]
         recovered = all(world.loop.now >= moment + _RECOVERY_SECONDS for moment in self._disabled_at.values())
-        tended = any(world.process(name).running for name in world.named(None, "controller"))
+        tended = any(world.process(name).running for name in world.named(site, "controller"))
         return recovered and tended and all(not server.down and server.process.running for server in bodies)
 
     def _writing(self) -> tuple[str, int] | None:
