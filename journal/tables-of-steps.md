@@ -21,4 +21,5 @@ It saves no lines, where the review expected some: the steps became methods, and
 ## Old beside new
 
 Seeds 300 to 323 broke no promise in either, but 23 of the 24 fingerprints differed. We first suspected a changed decision. The traces agreed for tens of thousands of events, and then drifted by microseconds: the rejoin now collects its
-background task at its end, and a turn of the event loop takes simulated time. With that one turn put back, 9 of 12 fingerprints were equal. SHARDS
+background task at its end, and a turn of the event loop takes simulated time. With that one turn put back, 9 of 12 fingerprints were equal.
+Two of the others have two cells, whose voided histories a rejoin now goes through side by side. In the third, the old site looked at a switch whose controller was silent, which is new.
