@@ -1,6 +1,6 @@
 /*
  * The writes of one key, and failovers that decide those with no outcome. A database's restart is decided alike.
- * It follows protocol/early.py, protocol/promotion.py and guard/writes.py.
+ * It follows protocol/early.py, protocol/promotion.py and protocol/writing.py.
  *
  * A record enters the journal as it becomes safe. Answers are not steps: every answer that a guard may give counts as
  * given, even after a failover. Each macro that is tested with #ifdef or #ifndef removes one safeguard.

@@ -32,7 +32,7 @@ from siteswitch.frontends.gateway.s3.operations import Operations
 from siteswitch.frontends.gateway.s3.service import Service
 from siteswitch.frontends.gateway.s3.signatures import Signatures
 from siteswitch.guard import OutcomeUnknown, load_config
-from siteswitch.guard.write import writes
+from siteswitch.guard.write import waves
 from siteswitch.payload import Payload
 from siteswitch.protocol.objects import BLOCK_BYTES, Description
 from siteswitch_lab import configs, gateways
@@ -457,7 +457,7 @@ async def test_a_put_is_dated_no_earlier_than_a_file_from_a_fast_clock(app, medi
 
 async def test_a_put_is_dated_no_earlier_than_one_from_a_fast_clock_that_commits_beside_it(app, media, monkeypatch):
     """Both look at the key before either commits. A busy site may have one try again, so there are several rounds."""
-    look, gates = writes.Writer._dated, []
+    look, gates = waves.dated, []
 
     async def look_and_wait(*arguments):
         put = await look(*arguments)
@@ -485,7 +485,7 @@ async def test_a_put_is_dated_no_earlier_than_one_from_a_fast_clock_that_commits
                 dates.append((await asyncio.to_thread(media.head_object, name))["LastModified"])
         return dates
 
-    monkeypatch.setattr(writes.Writer, "_dated", look_and_wait)
+    monkeypatch.setattr(waves, "dated", look_and_wait)
     for n in range(10):
         first, second = await dates_served(f"skewed-{n}")
         if second < first:

@@ -26,8 +26,9 @@ async def begin_puts(site, bodies):
     intend, intended = Admission.intend, asyncio.Queue()
 
     async def note(*arguments):
-        intended.put_nowait(version := await intend(*arguments))
-        return version
+        for version in (versions := await intend(*arguments)):
+            intended.put_nowait(version)
+        return versions
 
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(Admission, "intend", note)

@@ -9,11 +9,11 @@ import pytest
 from steps import FILE, PAGE, until
 
 from siteswitch.guard import Condition
-from siteswitch.guard.write import admission, writes
+from siteswitch.guard.write import admission
 from siteswitch.guard.write.admission import Admission
 from siteswitch.journal.parcels import Depot
 from siteswitch.network.calls import Unreachable
-from siteswitch.protocol import early
+from siteswitch.protocol import early, writing
 from siteswitch.protocol.journal import LANES, Carriage
 from siteswitch.protocol.messages.parcels import FetchParcels, Keep, Ship
 from siteswitch.protocol.messages.scribes import Confirm, Intend, Settle
@@ -630,7 +630,7 @@ SAFEGUARDS = {
         "rule_on",
         lambda absent, *_: early.rule_on(absent, {i.version for i in absent}, {}),
     ),
-    "a lost put's resend waits": (resend_a_lost_put, writes, "is_early", lambda how, _: how == Carriage.EARLY),
+    "a lost put's resend waits": (resend_a_lost_put, writing, "is_early", lambda how, _: how == Carriage.EARLY),
     "a later condition leaves it unconfirmed": (
         partial(race_a_condition, True, False),
         parcels,

@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from siteswitch.guard import Payload
+from siteswitch.guard.write import waves
 from siteswitch.protocol.keys import Body, Revision, Write
 from siteswitch.protocol.objects import Description, date_of
 from siteswitch_lab.simulation.layout import ALL, Layout
@@ -29,23 +30,21 @@ async def store(world, write):
 async def race_as_the_clock_is_set_back(world, *_):
     """The second put looks at the key before the first has committed, and commits after it."""
     await asyncio.sleep(8.1 - world.loop.now)
-    writer, looked, dated = world.services["east-web-0"]._writer, asyncio.Barrier(2), []
-    real = writer._dated
+    real, looked, dated = waves.dated, asyncio.Barrier(2), []
 
-    async def look_together(put, at):
-        dated.append(await real(put, at))
+    async def look_together(*arguments):
+        dated.append(await real(*arguments))
         is_second = len(dated) == 2
         await looked.wait()
         await asyncio.sleep(0.5 * is_second)
         return dated[is_second]
 
-    writer._dated = look_together
-    first = asyncio.create_task(store(world, PUT))
-    while not dated:
-        await asyncio.sleep(0.001)
-    with patch.object(time, "time", lambda: world.loop.now - 5):
-        second = await store(world, PUT)
-    del writer._dated
+    with patch.object(waves, "dated", look_together):
+        first = asyncio.create_task(store(world, PUT))
+        while not dated:
+            await asyncio.sleep(0.001)
+        with patch.object(time, "time", lambda: world.loop.now - 5):
+            second = await store(world, PUT)
     assert await first < second
     assert ((await first)[1], second[1]) == (8, 8)
 

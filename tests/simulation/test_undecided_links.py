@@ -6,7 +6,7 @@ from unittest import mock
 
 from steps import FILE, PAGE, write
 
-from siteswitch.guard.write.writes import Writer
+from siteswitch.guard.write.checks import Checks
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
 from siteswitch_lab.simulation.sequences import Stage
@@ -17,7 +17,7 @@ async def begin_to_delete_a_lost_file(world, clients, *cast):
     await Stage(world, clients, *cast).strand(FILE)
     await write(clients, PAGE, "west", links=(FILE,))
     await asyncio.sleep(5)
-    with mock.patch.object(Writer, "_store_parts", lambda *_: asyncio.sleep(60)):
+    with mock.patch.object(Checks, "commit", lambda *_, **__: asyncio.sleep(60)):
         deleting = asyncio.create_task(clients.write(replace(clients.new_put(FILE), deleted=True), "west"))
         await asyncio.sleep(0.5)
         assert not deleting.done()

@@ -5,7 +5,7 @@ import math
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from functools import partial
 from itertools import accumulate
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, Required, TypedDict, TypeVar, Unpack
 
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS, StoreError
@@ -60,7 +60,7 @@ class Beat:
         coming.set()
 
 
-class Batcher(Generic[T, R]):
+class Batching(Generic[T]):
     """Sends items that arrive close together as one call. An item never joins a call that has already begun.
 
     A call has at most `size` items, and ends with the one that brings what they `weigh` to `max_bytes`. One that is not
@@ -73,7 +73,8 @@ class Batcher(Generic[T, R]):
     def __init__(
         self,
         tasks: Tasks,
-        send: Callable[[list[T]], Awaitable[Sequence[R]]],
+        send: Callable[[list[T]], Awaitable[None]],
+        fail: Callable[[list[T], Exception], None],
         *,
         at_once: int,
         size: int = 500,
@@ -84,28 +85,26 @@ class Batcher(Generic[T, R]):
         max_bytes: int = 1 << 20,
         sheds: bool = False,
     ) -> None:
-        self._tasks, self._send = tasks, send
+        self._tasks, self._send, self._fail = tasks, send, fail
         self._at_once, self._size, self._linger_s = at_once, size, linger_s
         self._apart_s, self._next_at, self._beat = apart_s, -math.inf, beat
         self._weigh, self._max_bytes, self._sheds = weigh, max_bytes, sheds
-        self._queue: list[tuple[T, asyncio.Future[R]]] = []
+        self._queue: list[T] = []
         self._senders = 0
-        self._gathering: list[tuple[T, asyncio.Future[R]]] | None = None
+        self._gathering: list[T] | None = None
 
-    def submit(self, item: T) -> asyncio.Future[R]:
-        future: asyncio.Future[R] = asyncio.get_running_loop().create_future()
-        self._queue.append((item, future))
+    def add(self, item: T) -> None:
+        self._queue.append(item)
         self._start()
-        return future
 
     def _start(self) -> None:
         if self._queue and self._gathering is None and self._senders < self._at_once:
-            batch: list[tuple[T, asyncio.Future[R]]] = []
+            batch: list[T] = []
             self._gathering = batch
             self._senders += 1
             self._tasks.spawn(self._flush(batch)).add_done_callback(partial(self._flushed, batch))
 
-    async def _flush(self, batch: list[tuple[T, asyncio.Future[R]]]) -> None:
+    async def _flush(self, batch: list[T]) -> None:
         wait_s = max(self._linger_s, self._next_at - clock.now()) if self._apart_s else self._linger_s
         if wait_s and len(self._queue) < self._size:
             await asyncio.sleep(wait_s)
@@ -115,7 +114,7 @@ class Batcher(Generic[T, R]):
             return
         batch += self._queue[: self._size]
         if self._weigh:
-            del batch[fitting([self._weigh(item) for item, _ in batch], self._max_bytes) :]
+            del batch[fitting(list(map(self._weigh, batch)), self._max_bytes) :]
         del self._queue[: len(batch)]
         if self._apart_s and not self._queue:  # What did not fit follows at once, or the pause would cap the rate.
             self._next_at = clock.now() + self._apart_s
@@ -123,26 +122,61 @@ class Batcher(Generic[T, R]):
         self._start()
         began = clock.now()
         try:
-            for (_, future), result in zip(batch, await self._send([item for item, _ in batch]), strict=True):
-                if not future.done():
-                    future.set_result(result)
+            await self._send(batch)
         except Exception as error:
-            _fail(batch, error)
+            self._fail(batch, error)
             if self._sheds and isinstance(error, StoreError) and clock.now() - began > _SILENT_S:
-                _fail(self._queue, error)
-                self._queue = []
+                self._shed(error)
 
-    def _flushed(self, batch: list[tuple[T, asyncio.Future[R]]], task: asyncio.Task[None]) -> None:
+    def _flushed(self, batch: list[T], task: asyncio.Task[None]) -> None:
         """A store's driver may let a cancellation out. The callers were not cancelled, so to them it is a failure."""
         self._senders -= 1
         if self._gathering is batch:
             self._gathering = None
         if task.cancelled():
-            _fail(batch, StoreError("the call was broken off"))
+            self._fail(batch, StoreError("the call was broken off"))
             if task.cancelling():  # Its owner is stopping, so nothing more is to be sent.
-                _fail(self._queue, StoreError("the call was given up"))
-                self._queue = []
+                self._shed(StoreError("the call was given up"))
         self._start()
+
+    def _shed(self, error: Exception) -> None:
+        waiting, self._queue = self._queue, []
+        self._fail(waiting, error)
+
+
+class Limits(TypedDict, total=False):
+    at_once: Required[int]
+    size: int
+    linger_s: float
+    apart_s: float
+    beat: Beat | None
+    max_bytes: int
+    sheds: bool
+
+
+class Batcher(Generic[T, R]):
+    """`Batching`, with a future for each item's result."""
+
+    def __init__(
+        self,
+        tasks: Tasks,
+        send: Callable[[list[T]], Awaitable[Sequence[R]]],
+        *,
+        weigh: Callable[[T], int] | None = None,
+        **batching: Unpack[Limits],
+    ) -> None:
+        self._send = send
+        self._batching = Batching(tasks, self._answer, _fail, weigh=weigh and (lambda one: weigh(one[0])), **batching)
+
+    def submit(self, item: T) -> asyncio.Future[R]:
+        future: asyncio.Future[R] = asyncio.get_running_loop().create_future()
+        self._batching.add((item, future))
+        return future
+
+    async def _answer(self, batch: list[tuple[T, asyncio.Future[R]]]) -> None:
+        for (_, future), result in zip(batch, await self._send([item for item, _ in batch]), strict=True):
+            if not future.done():
+                future.set_result(result)
 
 
 def _fail(batch: Sequence[tuple[object, asyncio.Future[Any]]], error: Exception) -> None:

@@ -59,8 +59,13 @@ class Capacity:
 
     def sent(self, booking: Booking, size: int = 0) -> None:
         """The write now waits for the store, with so many bytes."""
-        self._sent[booking] = now = clock.now()
-        booking.late_at = now + LATE_S + size / SLOWEST_BYTES_PER_S
+        if booking not in self._sent:
+            self._sent[booking] = now = clock.now()
+            booking.late_at = now + LATE_S + size / SLOWEST_BYTES_PER_S
+
+    def pause(self, booking: Booking) -> None:
+        """The store has answered a question of the write's, and will be sent the write itself later."""
+        self._sent.pop(booking, None)
 
     def end(self, booking: Booking, *, answered: bool = False) -> None:
         """It may be called again."""

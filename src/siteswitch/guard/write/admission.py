@@ -15,7 +15,7 @@ from siteswitch.protocol.basis import follows_puts
 from siteswitch.protocol.journal import Carriage, Fate, Intent, is_held
 from siteswitch.protocol.keys import SLOWEST_BYTES_PER_S, Key
 from siteswitch.protocol.messages import Call, Reply
-from siteswitch.protocol.messages.parcels import Ship, as_one, bytes_in
+from siteswitch.protocol.messages.parcels import Ship, as_one
 from siteswitch.protocol.messages.scribes import Admitted, Carry, Confirm, Intend, Settle
 from siteswitch.protocol.versions import Version, epoch_of
 from siteswitch.runtime import clock
@@ -37,6 +37,7 @@ _HOLD_S = 15.0
 _CONFIRMED_S = 10.0
 """Long enough for a site's only scribe to be restarted."""
 _AGAIN_S = 0.05
+_SAFE_REFUSAL_S = 4.0
 
 
 class Numbered(NamedTuple):
@@ -60,11 +61,6 @@ class Admission:
         self._site, self._lease, self._holder = site, lease, lease.holder
         self._name, self._attempts = secrets.token_hex(8), itertools.count()
         self._scribes = list(site.config.places[site.name].scribes)
-        # Apart, since a delete that may have reached the journal must not be sent again, and a put may.
-        self._puts = Batcher(site.tasks, self._admit_puts, at_once=500, apart_s=_APART_S)
-        self._carried = Batcher(site.tasks, self._admit_puts, at_once=500, apart_s=_APART_S)
-        self._parcels = Batcher(site.tasks, self._ship, at_once=500, weigh=lambda call: bytes_in(call.parcels))
-        self._deletes = Batcher(site.tasks, self._admit_deletes, at_once=500, apart_s=_APART_S)
         self._fates = Batcher(site.tasks, self.settle_together, at_once=50, size=5_000, apart_s=_APART_S)
         self._confirmations = Batcher(site.tasks, self._confirm, at_once=500, size=5_000, apart_s=_APART_S)
         self._expectations = Batcher(site.tasks, self._expect, at_once=8, size=ANY_NUMBER)
@@ -72,22 +68,19 @@ class Admission:
         self._telling: asyncio.Task[None] | None = None
         self._relaying = Breaker(1.0, 10.0)
 
-    async def intend(self, intent: Intent) -> Numbered | None:
-        """Returns once the intent is safe. A carried put's returns at once, and `ship` waits instead.
+    async def pass_hold(self, intent: Intent) -> None:
+        if self._is_held(intent) and not await self._lease.changed.until(lambda: not self._is_held(intent), _HELD_S):
+            raise Unavailable("A planned switch is holding back the largest writes until the other site has caught up.")
+
+    async def intend(self, intents: list[Intent]) -> Sequence[Numbered | None]:
+        """Returns once they are safe. They are all deletes, all bare puts, or all carried, for which `ship` waits.
 
         None for a conditional delete that must wait for a put's outcome. See `follows_puts`.
         """
-        if self._is_held(intent) and not await self._lease.changed.until(lambda: not self._is_held(intent), _HELD_S):
-            raise Unavailable("A planned switch is holding back the largest writes until the other site has caught up.")
-        return await (self._deletes if intent.deleted else self._carried if intent.carriage else self._puts).submit(
-            intent
-        )
+        return await (self._admit_deletes if intents[0].deleted else self._admit_puts)(intents)
 
-    async def ship(self, version: Version, sealed: bytes, pins: list[Version]) -> Carriage | None:
-        """How the put is carried, once its intent is safe. None if that is not known to be."""
-        return await self._parcels.submit(Ship([(version, sealed)], {version: pins} if pins else {}))
-
-    async def _ship(self, calls: list[Ship]) -> Sequence[Carriage | None]:
+    async def ship(self, calls: list[Ship]) -> Sequence[Carriage | None]:
+        """How each put is carried, once its intent is safe. None if that is not known to be."""
         shipped = next(iter(await self._through_relay(call := as_one(calls))), None)
         for scribe in () if shipped else self._candidates():
             with suppress(Unreachable):
@@ -104,6 +97,15 @@ class Admission:
             fate, entry = outcome
             return fate == Fate.UNKNOWN and bool(entry)  # It was left out, or its intent never became safe.
         return refused
+
+    async def refuse_delete(self, version: Version) -> bool:
+        """The result is whether no failover can apply it any more."""
+        self.settle(version, Fate.REFUSED)
+        await self._lease.changed.until(lambda: version in self._holder.fates, _SAFE_REFUSAL_S)
+        state = self._holder.state
+        # What a site has recorded alone, the other two places do not know.
+        shared = state and not state.alone and self._holder.safe >= state.opened
+        return bool(shared) and self._holder.fates.get(version) == Fate.REFUSED
 
     def _is_held(self, intent: Intent) -> bool:
         state = self._holder.state

@@ -17,6 +17,7 @@ from siteswitch.protocol.operations import Reconcile, Rejoin
 from siteswitch.protocol.originals import is_original
 from siteswitch.protocol.requests import giving_up, passing_over, relinking, request_for
 from siteswitch.protocol.versions import Version
+from siteswitch.protocol.writing import is_repair
 from siteswitch.replication.restore import put_back
 from siteswitch.site import Site
 from siteswitch.site.wholeness import is_whole
@@ -61,10 +62,6 @@ async def first_try_stands(stores: Stores, resend: Write) -> bool:
             if head and (head.version != first or await is_whole(stores, (key, first), head.body)):
                 return not await rows.remembered([giving_up(first), passing_over(first)])
     raise OutcomeUnknown("An earlier try was committed, but its body is not known to be here. Send it again later.")
-
-
-def is_repair(write: Write) -> bool:
-    return bool(write.origin or write.basis or (write.condition and write.condition.below))
 
 
 async def judge_lost_tries(stores: Stores, write: Write, head: Version) -> Version:

@@ -10,10 +10,10 @@ A site that is given up, or that rejoins without its journal, tells nothing. The
 from msgspec.structs import replace
 
 from siteswitch.guard.errors import OutcomeUnknown
-from siteswitch.guard.write.resends import is_repair
 from siteswitch.protocol.journal import State
 from siteswitch.protocol.keys import TRIAL, Condition, Result, Verdict, Write
 from siteswitch.protocol.versions import Version
+from siteswitch.protocol.writing import is_repair
 from siteswitch.stores.sharded import Stores
 
 

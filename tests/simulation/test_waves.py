@@ -1,0 +1,207 @@
+"""Writes share their calls, wait for no other write, and end by their deadline with a true answer."""
+
+import asyncio
+from collections import Counter
+from dataclasses import replace
+from functools import partial
+
+import pytest
+from test_carried import CARRYING, offences
+
+from siteswitch.guard import Condition, GuardError, NotFound, OutcomeUnknown, Payload, Receipt, Unavailable
+from siteswitch.guard.write.writes import DEADLINE_S
+from siteswitch.protocol import writing
+from siteswitch.protocol.journal import Fate
+from siteswitch.protocol.keys import key_hash
+from siteswitch.protocol.messages import Call
+
+WEB, BODY = "east-web-0", Payload(b"<p>text</p>")
+
+
+def at_each_call(scene, act):
+    """`act` is awaited before each call of the web process's, to a node or a store, and again after its answer."""
+
+    async def around(label):
+        if scene.world.loop.current.name == WEB:
+            await act(label)
+
+    async def call(node, message, real):
+        await around(type(message).__name__)
+        reply = await real()
+        await around(type(message).__name__)
+        return reply
+
+    scene.intercept(Call, call)
+    scene.world.storage.weather.hold = around
+    scene.ending.callback(setattr, scene.world.storage.weather, "hold", None)
+
+
+async def ask(scene, work, web=WEB):
+    """Returns its failure too."""
+    try:
+        return await scene.world.ask(web, _awaited(work, scene.world.services[web]), 100)
+    except GuardError as error:
+        return error
+
+
+async def _awaited(work, guard):
+    return await work(guard)
+
+
+def put(guard, name="a", **terms):
+    return guard.put("page", name, data=b"text", body=BODY, **terms)
+
+
+def put_all(guard, names, **terms):
+    async def timed(name):
+        await put(guard, name, **terms)
+        return asyncio.get_running_loop().time() - began
+
+    began = asyncio.get_running_loop().time()
+    return asyncio.gather(*map(timed, names))
+
+
+async def put_a_wave(terms, scene):
+    await ask(scene, put)
+    await asyncio.sleep(1)
+    calls = Counter()
+    at_each_call(scene, lambda label: asyncio.sleep(0, calls.update({label: 0.5})))
+    await ask(scene, partial(put_all, names=map(str, range(50)), **terms))
+    assert (calls["Intend"], calls["Ship"], calls["rows.read"]) == (1, 1, "condition" in terms)
+    assert 0 < max(calls["rows.commit"], calls["cache.evict"], calls["Confirm"]) <= 4
+
+
+@pytest.mark.parametrize("terms", [{}, {"idempotency_key": "once"}, {"condition": Condition(exists=False)}], ids=str)
+def test_a_wave_of_puts_shares_its_calls(terms):
+    assert offences(partial(put_a_wave, terms)) == []
+
+
+async def put_beside_a_slow(slow, scene):
+    names, stores = list(map(str, range(20))), scene.world.services[WEB]._site.stores
+    await ask(scene, partial(put_all, names=names))
+    store, method = (stores.cells[0].bodies["content"], "put") if slow == "body" else (stores.rows[0], "commit")
+    late = [name for name in names if (name == "3" if slow == "body" else key_hash(("page", name)) % 2 == 0)]
+    real = getattr(store, method)
+
+    async def delayed(first, *rest, **options):
+        await asyncio.sleep(2 * (slow == "shard" or first[0] == ("page", "3")))
+        return await real(first, *rest, **options)
+
+    setattr(store, method, delayed)
+    took = dict(zip(names, await ask(scene, partial(put_all, names=names)), strict=True))
+    assert [name for name in names if took[name] > 0.5] == late
+
+
+@pytest.mark.parametrize("slow", ["body", "shard"])
+def test_a_slow_body_or_shard_holds_up_no_other_write(slow):
+    assert offences(partial(put_beside_a_slow, slow), replace(CARRYING, shards=2)) == []
+
+
+WRITES = {
+    "early put": put,
+    "conditional put": partial(put, condition=Condition(exists=True)),
+    "delete": lambda guard: guard.delete("page", "a"),
+}
+
+
+async def hang(kind, label, answered, then, scene):
+    """The call hangs before it leaves, or once it has been answered. Returns the answer, and whether it took effect."""
+    first, seen, freed = await ask(scene, put), Counter(), asyncio.Event()
+    await asyncio.sleep(1)
+
+    async def act(called):
+        seen[called] += 1
+        if called == label and seen[called] > answered:
+            await freed.wait()
+
+    at_each_call(scene, act)
+    began = scene.world.loop.now
+    told = await ask(scene, WRITES[kind])
+    assert DEADLINE_S - 2 <= scene.world.loop.now - began < DEADLINE_S + 0.1  # Its answer travels too.
+
+    async def took_effect(site):
+        await asyncio.sleep(10)
+        found = await ask(scene, lambda guard: guard.get("page", "a"), f"{site}-web-0")
+        return isinstance(found, NotFound) or found.version != first.version
+
+    if then == "failover":
+        async with scene.failed_over():
+            return type(told), await took_effect("west")
+    freed.set()
+    return type(told), await took_effect("east")
+
+
+async def reach_the_deadline(kind, label, answered, answer, then, scene):
+    told, took_effect = await hang(kind, label, answered, then, scene)
+    assert told is answer
+    assert told is OutcomeUnknown or not took_effect
+
+
+@pytest.mark.parametrize("then", ["it goes on", "failover"])
+@pytest.mark.parametrize(
+    ("kind", "label", "answered", "answer"),
+    [
+        ("early put", "Intend", True, Unavailable),
+        ("early put", "Ship", True, Unavailable),
+        ("early put", "content.put", False, Unavailable),
+        ("early put", "rows.commit", False, OutcomeUnknown),
+        ("early put", "rows.commit", True, OutcomeUnknown),
+        ("early put", "cache.evict", False, OutcomeUnknown),
+        ("conditional put", "rows.read", True, Unavailable),
+        ("conditional put", "Confirm", False, OutcomeUnknown),
+        ("delete", "rows.preview", True, Unavailable),
+        ("delete", "rows.commit", True, OutcomeUnknown),
+    ],
+)
+def test_a_write_ends_by_its_deadline_and_is_refused_only_if_it_can_never_take_effect(
+    kind, label, answered, answer, then
+):
+    assert offences(partial(reach_the_deadline, kind, label, answered, answer, then)) == []
+
+
+async def refuse_what_has_committed(scene):
+    assert await hang("conditional put", "rows.commit", True, "it goes on", scene) == (Unavailable, True)
+
+
+def test_without_its_safeguard_a_write_that_has_committed_is_called_refused(monkeypatch):
+
+    monkeypatch.setattr(writing.Try, "is_harmless", property(lambda _: True, lambda *_: None), raising=False)
+    assert offences(refuse_what_has_committed) == []
+
+
+async def cancel_a_write(kind, label, fate, scene):
+    assert isinstance(first := await ask(scene, put), Receipt)
+    await asyncio.sleep(1)
+    await ask(scene, lambda guard: guard.get("page", "a"))
+    tasks, reported, seen = [], [], Counter()
+
+    async def cancel(called):
+        seen[called] += 1
+        # A delete first asks the scribe whether this site takes writes.
+        if called == label and seen[called] > 2 * (kind == "delete" and label == "Intend"):
+            tasks[0].cancel()
+
+    async def write(guard):
+        tasks.append(asyncio.create_task(WRITES[kind](guard)))
+        await asyncio.wait(tasks)
+        return tasks[0].cancelled()
+
+    async def note(node, message, real):
+        reported.extend(getattr(message, "fates", ()) if scene.world.loop.current.name == WEB else ())
+        return await real()
+
+    scene.intercept(Call, note)
+    at_each_call(scene, cancel)
+    assert await ask(scene, write)
+    await asyncio.sleep(0.5)
+    assert fate in {one for version, one in reported if version > first.version}
+    found = await ask(scene, lambda guard: guard.get("page", "a"))
+    assert (isinstance(found, NotFound) or found.version != first.version) == (fate == Fate.COMMITTED)
+
+
+@pytest.mark.parametrize("kind", WRITES)
+@pytest.mark.parametrize(("label", "fate"), [("Intend", Fate.REFUSED), ("rows.commit", Fate.COMMITTED)])
+def test_the_journal_gets_the_outcome_at_once_though_the_caller_has_gone(kind, label, fate):
+    """Or the intent would hold up the watermarks until the scribe gave it up, and a commit would evict nothing."""
+
+    assert offences(partial(cancel_a_write, kind, label, fate)) == []
