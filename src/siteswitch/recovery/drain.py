@@ -184,12 +184,15 @@ class Drain:
         """From as far as the cell's stores can be trusted."""
         site = self._site
         look = await watch.look(site, self._cell)
-        marks = {lane: min(slices) for lane, slices in (await self._cell.rows.marks()).items()}
+        stored = await self._cell.rows.marks()
+        marks = {lane: min(slices) for lane, slices in stored.items()}
         marks |= {store: look[store].through or 0 for store in self._cell.bodies}
         if look["rows"].through is None or whole_through(marks) < site.journal.tip.start:
             raise StoreError(f"the stores of {shard_name(self._cell.index)} are silent, or are being copied in full")
         self._first_look = look
-        return DrainApplier(site, self._cell, look["rows"].state.incarnation, marks, self.tasks)
+        applier = DrainApplier(site, self._cell, look["rows"].state.incarnation, marks, self.tasks)
+        applier.skip_checked(stored, site.journal.state)
+        return applier
 
     async def _follow(self) -> None:
         self._applier = applier = self._applier or await self._begin()

@@ -13,11 +13,13 @@ Every step is safe to repeat. The users differ in where their batches come from,
 """
 
 from abc import ABC, abstractmethod
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
+from dataclasses import replace
 from functools import partial
 
 from siteswitch.adoption.following.transactions import apply_transactions
-from siteswitch.protocol.journal import Intent, Lane
+from siteswitch.protocol.checked import vouched
+from siteswitch.protocol.journal import Intent, Lane, State
 from siteswitch.protocol.ledger import Batch
 from siteswitch.protocol.messages.recovery import Share
 from siteswitch.protocol.messages.transfers import Copied
@@ -34,6 +36,7 @@ class Applier(ABC):
     def __init__(self, site: Site, cell: Cell, life: str, marks: Mapping[Lane, Version]) -> None:
         """It does the work of the lanes that `marks` names, above each one's mark, in that life of the database."""
         self._site, self._cell, self._life, self.marks = site, cell, life, marks
+        self._checked = dict[Lane, set[Version]]()
         self._read: Version = 0
         self.pending: dict[int, Batch] = {}
         """The batches that `run` has begun and not finished."""
@@ -42,6 +45,12 @@ class Applier(ABC):
         """The cache nodes that have missed an eviction. Readers must be told to pass them over."""
         if marks.get("cache", site.journal.tip.start) < site.journal.tip.start:
             self.failed_caches = {cache_name(index) for index in range(len(site.stores.caches))}
+
+    def skip_checked(self, marks: Mapping[Lane, Sequence[Version]], state: State) -> None:
+        """Leaves out what this process's followers have done above these stored marks, which are by slice."""
+        for lane in self.marks:
+            slices = [self._site.checked.get((self._cell.index, lane, n)) for n in range(len(marks[lane]))]
+            self._checked[lane] = vouched(slices, self._life, marks[lane], state)
 
     async def apply(self, batch: Batch) -> None:
         """One batch, which has only this applier's keys."""
@@ -91,7 +100,7 @@ class Applier(ABC):
         removals = [self._remove(batch)] if "tombstones" in self.marks else []
         await together(removals + ([self._fill("rows", batch)] if "rows" in self.marks else []))
         if "cache" in self.marks and batch.read > self.marks["cache"]:
-            await self._step("cache", partial(self._evict, batch.committed))
+            await self._step("cache", partial(self._evict, self._unchecked("cache", batch)))
 
     async def _remove(self, batch: Batch) -> None:
         await self._step("tombstones", partial(self._apply_tombstones, batch))
@@ -111,7 +120,11 @@ class Applier(ABC):
 
     def _unverified(self, store: Copied, batch: Batch) -> list[Intent]:
         """A write below a store's mark did arrive, and may have been collected since."""
-        return [intent for intent in batch.committed if intent.version > self.marks[store]]
+        return [intent for intent in self._unchecked(store, batch) if intent.version > self.marks[store]]
+
+    def _unchecked(self, lane: Lane, batch: Batch) -> list[Intent]:
+        checked = self._checked.get(lane)
+        return [intent for intent in batch.committed if intent.version not in checked] if checked else batch.committed
 
     async def _apply_transactions(self, batch: Batch) -> None:
         above = self.marks["rows" if "rows" in self.marks else "tombstones"]
@@ -120,8 +133,11 @@ class Applier(ABC):
 
     async def _apply_tombstones(self, batch: Batch) -> None:
         """Step 3 may have added losses to a batch that a follower has already applied."""
-        is_new = batch.read > self.marks["tombstones"]
-        await apply_tombstones(self._site, batch if is_new else Batch(losses=batch.losses), [self._cell])
+        if batch.read > self.marks["tombstones"]:
+            left = replace(batch, committed=self._unchecked("tombstones", batch))
+        else:
+            left = Batch(losses=batch.losses)
+        await apply_tombstones(self._site, left, [self._cell])
 
     async def _step(self, lane: Lane, work: Callable[[], Awaitable[object]]) -> None:
         """All work on the stores but step 3 passes through here, with the lane that it belongs to."""

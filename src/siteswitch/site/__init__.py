@@ -2,14 +2,16 @@
 
 import math
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 
 from siteswitch.config import Config
 from siteswitch.journal.client import Journal
 from siteswitch.journal.feed import Feed
 from siteswitch.network.calls import Network
+from siteswitch.protocol.checked import Checked
 from siteswitch.protocol.election import Candidate, Mandate
+from siteswitch.protocol.journal import Lane
 from siteswitch.protocol.tips import Tips
 from siteswitch.runtime.tasks import Tasks
 from siteswitch.site.auditors import Auditors
@@ -31,6 +33,8 @@ class Site:
     """Gives its own stores again, with no connection open. Simulated stores have no connections."""
     repaired_at: float = -math.inf
     """When this process was last at work on a repair."""
+    checked: dict[tuple[int, Lane, int], Checked] = field(default_factory=dict)
+    """By cell, lane and slice, from this process's followers. It outlasts them, which stop for a failover."""
 
     @classmethod
     def assemble(cls, config: Config, name: str, network: Network, own: SiteStores, peer: SiteStores) -> "Site":
