@@ -184,6 +184,22 @@ print(*(Client().get(path, headers={"Siteswitch-Site": "writer"}).status_code fo
     assert answers == ["200 200 200", "200 503 503"]
 
 
+def test_a_write_s_answer_gives_the_epoch_and_only_the_writer_answers_a_read_that_names_it(django_site):
+    write = """from django.test import Client
+answer = Client().post("/wiki/Named/", {"text": "text"})
+print(answer.status_code, answer.get("Siteswitch-Epoch"))"""
+    assert django_site.shell("west", write).split() == ["307", "None"]
+    status, epoch = django_site.shell("east", write).split()
+    assert status == "302" and int(epoch) > 0
+    read = f"""from django.test import Client
+marks = [{{"Siteswitch-Site": "writer", "Siteswitch-Epoch": named}} for named in ("{epoch}", "999999", "x")]
+print(*(Client().get("/wiki/Named/", headers=headers).status_code for headers in marks))"""
+    assert [django_site.shell(site, read).splitlines()[0] for site in ("east", "west")] == [
+        "200 200 200",
+        "503 503 503",
+    ]
+
+
 async def test_a_delete_that_was_given_up_in_gunicorn_s_queue_is_not_run(django_site, browser):
     await browser.edit("east", "Kept", "text")
     request = f"POST /wiki/Kept/delete HTTP/1.0\r\nCookie: csrftoken={TOKEN}\r\nX-CSRFToken: {TOKEN}\r\n\r\n"

@@ -3,6 +3,7 @@
 import contextlib
 import subprocess
 import sys
+import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -12,7 +13,8 @@ import pytest
 from adoption.test_gateway_files import through_gateway
 from botocore.exceptions import BotoCoreError, ClientError
 
-from siteswitch.guard import GuardError, NotFound, Payload, SyncGuard, Unavailable, load_config
+from siteswitch.guard import GuardError, NotFound, Payload, SyncGuard, Unavailable, epoch_of, load_config, marks
+from siteswitch.protocol.leadership import LEAD_S
 from siteswitch_lab import gateways, http
 from siteswitch_lab.guards import TOKEN, http_guard
 from siteswitch_lab.waiting import wait_for
@@ -49,9 +51,10 @@ class Ways:
         self.guards = {site: stack.enter_context(SyncGuard(load_config(paths[site]), site)) for site in SITES}
         app.path_of("east").write_text(paths["east"].read_text() + gateways.settings(self.lab))
         stack.enter_context(gateways.serving(self.lab, "east", app.path_of("east")))
+        self.served_guard = stack.enter_context(http_guard(self.lab, "east", plain=True)).url + "/v1"
         self._deletes = {
             "guard": partial(self.guards["east"].delete, "media"),
-            "http": partial(self._by_http, stack.enter_context(http_guard(self.lab, "east", plain=True)).url + "/v1"),
+            "http": partial(self._by_http, self.served_guard),
             "lorewiki": partial(self._by_http, self.lab.urls("east")[0]),
             "storage": self._job("default_storage.delete(name)"),
             "s3": through_gateway(self.lab, "east", tries=1).delete_object,
@@ -64,10 +67,13 @@ class Ways:
         headers = {"Authorization": f"Bearer {TOKEN}"}
         http.get(urllib.request.Request(f"{url}/media/{name}", headers=headers, method="DELETE"), seconds=60)
 
-    def _by_sql(self, name):
+    def session(self):
         env, host = self._django.environments["east"], gateways.host_of(self.lab, "east")
         login = {"user": env["PGUSER"], "password": env["PGPASSWORD"], "dbname": env["PGDATABASE"]}
-        with psycopg.connect(host=host, port=gateways.SQL_PORT, **login) as connection:
+        return psycopg.connect(host=host, port=gateways.SQL_PORT, **login)
+
+    def _by_sql(self, name):
+        with self.session() as connection:
             connection.execute(DELETE, [name])
 
     def _job(self, statement):
@@ -178,6 +184,45 @@ def test_a_repeated_delete_waits_for_a_standby_that_is_cut_off(ways):
     ways.lab.cut("west", "witness")
     with ThreadPoolExecutor(len(names)) as pool:
         assert at_once(is_served_after_a_repeat, names) == []
+
+
+def test_a_writer_that_a_failover_could_have_replaced_answers_no_way_in_as_the_writer(ways):
+    """Its read lease lasts for seconds more, and the other site's puts would not wait for that."""
+
+    def by_http(url, method="GET", name="guard-read", **options):
+        headers = {"Authorization": f"Bearer {TOKEN}", marks.SITE: "writer"}
+        request = urllib.request.Request(f"{url}/media/{name}", headers=headers, method=method, **options)
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=60) as answer:
+            return answer.headers
+
+    def answers(way):
+        try:
+            asks[way]()
+        except NOT_ACKNOWLEDGED as error:
+            return isinstance(error, NotFound) or getattr(error, "code", 0) == 404
+        return True
+
+    east, urls = ways.guards["east"], (ways.served_guard, ways.lab.urls("east")[0])
+    epochs = {by_http(url, "PUT", data=b"bytes")[marks.EPOCH] for url in urls}
+    assert epochs == {str(epoch_of(east.get("media", "guard-read").version))}
+    with contextlib.closing(ways.session()) as session:
+        session.autocommit = True
+        asks = {
+            "guard": east.expect_writer,
+            "later epoch": partial(east.expect_writer, east.epoch() + 1),
+            "http": partial(by_http, urls[0]),
+            "lorewiki": partial(by_http, urls[1]),
+            "delete": partial(by_http, urls[1], "DELETE", "absent"),
+            "s3": partial(through_gateway(ways.lab, "east", tries=1).head_object, "guard-read"),
+            "sql": partial(session.execute, "SELECT FROM public.wiki_page"),
+        }
+        assert at_once(answers, list(asks)) == list(asks)
+        ways.lab.cut("east", "west")
+        ways.lab.cut("east", "witness")
+        time.sleep(2 * LEAD_S)
+        assert at_once(answers, list(asks)) == []
+    ways.lab.heal()
+    ways.until(lambda: ways.create("guard-healed"))
 
 
 def test_a_failover_undoes_no_delete_whose_rows_have_not_arrived(app, ways):

@@ -9,6 +9,8 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 from yarl import URL
 
+from siteswitch.guard import marks
+
 pytestmark = pytest.mark.parametrize("file", ["haproxy.cfg", "haproxy-cells.cfg"])
 
 
@@ -45,6 +47,49 @@ async def test_no_spelling_of_metrics_is_passed_on(haproxy, file):
         # Gunicorn would take this prefix off the path, on the word of a proxy that it trusts.
         passed = await session.get(f"{url}/pages/metrics", headers={"SCRIPT_NAME": "/pages"})
         assert (passed.status, await passed.text()) == (200, "")
+
+
+async def test_a_read_names_an_epoch_only_while_all_of_its_client_s_writes_were_answered_in_it(haproxy, file):
+    async def answer(request):
+        if request.method == "GET":
+            return web.Response(text=" ".join(request.headers.get(name, "-") for name in (marks.SITE, marks.EPOCH)))
+        epoch = await request.text()
+        return web.Response(headers={marks.EPOCH: epoch}) if epoch else web.Response(status=307)
+
+    async def write(epoch):
+        assert (await browser.put(url, data=epoch, allow_redirects=False)).status == (200 if epoch else 307)
+
+    async def read(session, **headers):
+        return await (await session.get(url, headers=headers)).text()
+
+    def a_minute_passes():
+        browser.cookie_jar.clear(lambda cookie: cookie["max-age"] == "60")
+
+    async with (
+        RawTestServer(answer) as server,
+        aiohttp.ClientSession(cookie_jar=aiohttp.CookieJar(unsafe=True)) as browser,
+        aiohttp.ClientSession(cookie_jar=aiohttp.DummyCookieJar()) as program,
+    ):
+        url = haproxy(file, before(server)) + "/pages/a"
+        assert await read(program, Cookie="siteswitch_wrote=1") == "writer -"  # As an earlier release set it.
+        await write("3")
+        assert await read(browser) == "writer -"
+        a_minute_passes()
+        await write("3")
+        assert await read(browser) == "writer 3"
+        assert await read(program, **{marks.EPOCH: "3"}) == "writer -"
+
+        await write("")
+        assert await read(browser) == "writer -"
+        a_minute_passes()
+        assert await read(browser) == "writer -"
+
+        await write("4")
+        a_minute_passes()
+        assert await read(browser) == "writer 4"
+        await write("5")
+        await write("4")  # The old writer's answer has been overtaken.
+        assert await read(browser) == "writer -"
 
 
 async def test_a_client_with_no_cookies_still_reads_from_the_writer_after_a_reload(haproxy, file):

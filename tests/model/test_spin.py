@@ -10,7 +10,7 @@ import pytest
 MODELS = Path(__file__).parents[2] / "model"
 SOUND = [("epochs",), ("epochs", "WIPE"), ("epochs", "ALONE"), ("epochs", "SNAPSHOT"), ("leases",), ("takeover",)]
 SOUND += [("carried",), ("carried", "KEYED=0")]
-SOUND += [("bars",)]
+SOUND += [("bars",), ("readers",)]
 SOUND += [("tables",), *(("tables", more, "TROUBLES=1") for more in ("DELETES", "SCHEMA", "INCOMPLETE"))]
 BROKEN = [
     ("tables", "COMMITS_BEFORE_IT_IS_SAFE"),
@@ -26,6 +26,16 @@ BROKEN = [
     ("tables", "DELETES", "DELETE_WAITS_FOR_NO_OUTCOME"),
     ("tables", "DELETES", "READERS_NOT_AWAITED"),
     ("tables", "DELETES", "OUTCOME_OF_A_DELETE_NOT_SAFE"),
+    ("readers", "EPOCH_IGNORED"),
+    ("readers", "LEASE_NEVER_ENDS"),
+    ("readers", "RENEWED_FROM_THE_REPLY"),
+    ("readers", "LOAN_COUNTED_FROM_THE_REPLY"),
+    ("readers", "FAILOVER_WAITS_FOR_NOTHING"),
+    ("readers", "OWN_KEEPER_IS_ENOUGH"),
+    ("readers", "RESTART_FORGETS_THE_LEASE"),
+    ("readers", "LOANS_NOT_RECALLED"),
+    ("readers", "LENT_AFTER_YIELDING"),
+    ("readers", "ONE_KEEPER_ASKED"),
     ("bars", "BAR_IGNORED"),
     ("bars", "COMMIT_IGNORED"),
     ("bars", "UPHELD_FIRST"),

@@ -31,6 +31,7 @@ from siteswitch.guard import (
     Overtaken,
     Unavailable,
     WrongSite,
+    marks,
 )
 from siteswitch.protocol.readiness import Use
 
@@ -64,14 +65,16 @@ class GuardMiddleware:
             if not whole.is_safe:
                 guard().expect_write()
                 _await_writable(True, _NEWS_S)  # The scribe may have taken over before this process has heard.
-            elif "Siteswitch-Site" in request.headers:
-                guard().expect_writer()
+            elif marks.SITE in request.headers:
+                guard().expect_writer(marks.epoch_in(request.headers))
             with serving(whole) as scope, contextlib.closing(whole):
                 response = _conclude(request, whole, self._respond(request, whole))
         except GuardError as error:
             return _answer(request, error, whole.outcome)
         if response.status_code == 307 and isinstance(whole.outcome.error, WrongSite) and not _await_switch():
             response = _instead(response, _answer(request, Unavailable(_SWITCHING), whole.outcome))
+        if not whole.is_safe and marks.may_acknowledge(response.status_code):
+            response[marks.EPOCH] = guard().epoch()
         if not scope.cacheable:
             add_never_cache_headers(response)
         if isinstance(response, StreamingHttpResponse) and not getattr(response, "file_to_stream", None):
@@ -155,6 +158,8 @@ def _doubt(whole: RequestTransaction, status: int) -> GuardError | None:
     try:
         if status < 500 and wrote_nothing and current().sources:
             guard().run(lambda opened: opened.transactions.await_earlier())
+        elif status < 500 and wrote_nothing:
+            guard().run(lambda opened: opened.expect_last_word())
     except GuardError as error:
         return error
     return None

@@ -17,6 +17,7 @@ from siteswitch.protocol.messages.scribes import Decide
 from siteswitch.protocol.versions import Version
 from siteswitch.recovery.worker import Workers, new_attempt
 from siteswitch.replication.trust import watch
+from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS, in_plain_words
 from siteswitch.scribe.settling import settle
 from siteswitch.scribe.shards import pass_over_caches
@@ -61,10 +62,12 @@ class Promotions:
             while not await term.changed.until(lambda: len(self.obstacles) < len(cells), math.inf):
                 pass
             await term.changed.until(lambda: not self.obstacles, _STRAGGLERS_S)
+            # No write is acknowledged here while a guard of the old site can be sure that it is at the writer.
+            await term.changed.until(lambda: self._failover.stayed, term.lease.earlier_until - clock.now())
             here = term.state.sites[self._site.name]
             if here.standing != "member":
                 term.amend_site(self._site.name, standing="member", floor=max(here.floor, self._failover.opened))
-            term.amend(failover=replace(self._failover, promoted=True, waiting=tuple(self.obstacles)))
+            term.amend(failover=replace(self._failover, promoted=True, waiting=tuple(self.obstacles)), urgent=True)
 
     async def _insist(self, cell: int) -> None:
         term = self._term

@@ -382,7 +382,7 @@ class Transactions:
                     await self._safe_outcome(version)
                 else:
                     self._writer.admission.settle(version, Fate.COMMITTED)
-                return await self._lease.outlast_old_writer(version)
+                return self._lease.note_acknowledged(version)
         except (Unreachable, TimeoutError) as error:
             raise OutcomeUnknown(_UNCONFIRMED) from error
 

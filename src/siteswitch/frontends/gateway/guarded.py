@@ -65,9 +65,10 @@ class Guarded:
         return bool(self._checked) and not self._is_at_the_primary()
 
     def may_read(self) -> bool:
-        return self._guard.may_read() and self._is_at_the_primary()
+        return self._guard.may_read() and self._guard.is_sure_of_its_role() and self._is_at_the_primary()
 
     async def expect_read(self) -> None:
+        await self._guard.expect_role()
         await self._guard.view()
         if not self._is_at_the_primary():
             raise Unavailable("This site's database has a new primary. Connect again.")

@@ -23,7 +23,7 @@ from siteswitch.frontends.http.finished import Finished, Show, Wanted, finishing
 from siteswitch.frontends.http.ordinary import ALWAYS_SENT_BYTES, OVERLOADED, ordinary_of
 from siteswitch.frontends.http.places import Places
 from siteswitch.frontends.http.problems import Problem, problem_of
-from siteswitch.guard import Config, ConfigError, Guard, GuardError, Unavailable, WrongSite, connect
+from siteswitch.guard import Config, ConfigError, Guard, GuardError, Unavailable, WrongSite, connect, marks
 from siteswitch.guard.counting import counted
 from siteswitch.guard.guard import HELD_BYTES
 from siteswitch.guard.read.held import Form
@@ -115,8 +115,8 @@ class Front(ABC):
             else:
                 with limiter.live():
                     path, accept = request.rel_url.raw_path, request.headers.get("Accept", "")
-                    if request.method in READS and "Siteswitch-Site" in request.headers:
-                        await self.guard.expect_writer()
+                    if request.method in READS and marks.SITE in request.headers:
+                        await self.guard.expect_writer(marks.epoch_in(request.headers))
                     if request.method in READS and (wanted := self.wanted(path, accept)):
                         response = await respond(request, await self._read(request, wanted))
                     else:
@@ -134,6 +134,8 @@ class Front(ABC):
             log.exception("%s %r failed", request.method, request.raw_path)
             response = Problem(500, "Something unexpected failed. A write may or may not take effect.").response()
         response.headers[self.site_header] = self.site
+        if request.method not in READS and marks.may_acknowledge(response.status):
+            response.headers[marks.EPOCH] = str(self.guard.epoch())
         if not request.content.is_eof():
             response.force_close()  # A refused client may never send the rest, so nothing can follow it.
         self.answered(request.method, response.status, time.perf_counter() - started)

@@ -268,8 +268,7 @@ class Writer:
                 await eviction
             if Wait.OTHER_CACHES in waits:
                 await self.lease.cover_other_caches(version, _CLEARED_S)
-                if not write.origin:
-                    await self.lease.outlast_old_writer(version)
+                self.lease.note_acknowledged(version)
             if Wait.READERS in waits:
                 await self.acknowledge_delete(version, _CLEARED_S)
         except Unreachable as error:

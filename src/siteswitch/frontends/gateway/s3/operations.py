@@ -50,6 +50,11 @@ class Operations:
         """A copy goes on when its client hangs up, so its resend waits for it."""
         site.tasks.spawn(repeat("dropping abandoned uploads", self._uploads.drop_the_abandoned, _SWEEP_S))
 
+    async def expect_role(self, call: Call) -> None:
+        """For a call that reads. No S3 client can say what it has written."""
+        if call.request.method in ("GET", "HEAD") or "x-amz-copy-source" in call.headers:
+            await self._guard.expect_role()
+
     def expect_valid(self, key: Key) -> Key:
         if key[0] not in self._buckets:
             raise Error(

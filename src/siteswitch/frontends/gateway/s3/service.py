@@ -67,6 +67,7 @@ class Service:
             raise Error(503, "SlowDown", f"This gateway has {_MOST_REQUESTS} requests in hand.")
         self._in_hand += 1
         try:
+            await self._operations.expect_role(call)
             return await operation(self._operations, call, body)
         finally:
             self._in_hand -= 1
