@@ -111,6 +111,8 @@ class Round:
     keys_left: int
     """At its end: those that have committed since."""
     bytes_left: int
+    queue_s: float = 0
+    """The age of the writer's longest queue at its beginning, which includes a round trip. The fence would join it."""
 
 
 class Approach:
@@ -119,7 +121,7 @@ class Approach:
         self._keys_per_s, self._bytes_per_s = map(float, _ASSUMED)
         self._before_s = self._short_since_s = math.inf
         self.predicted_s = math.inf
-        """How long the rest would take to drain after a fence."""
+        """How long it would take to fence, or to drain the rest."""
         self.is_late = False
 
     def may_fence(self, last: Round, waited_s: float, budget_s: float, round_trip_s: float) -> bool:
@@ -128,7 +130,8 @@ class Approach:
         self._bytes_per_s = max(self._bytes_per_s, last.bytes / max(last.seconds, _LEAST_SPAN_S))
         # A round begins by asking the old site where the journal ends, so the rest of it rehearses the last drain.
         lag_s = last.seconds - round_trip_s
-        self.predicted_s = max(lag_s, last.keys_left / self._keys_per_s, last.bytes_left / self._bytes_per_s)
+        left_s = max(last.keys_left / self._keys_per_s, last.bytes_left / self._bytes_per_s)
+        self.predicted_s = max(lag_s, left_s, last.queue_s - round_trip_s)
         shrinking, self._before_s = lag_s < 0.8 * self._before_s, lag_s
         late = min(1.0, waited_s / (_LAST_CHANCE * self._timeout_s))
         self.is_late = late == 1

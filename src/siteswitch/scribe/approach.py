@@ -161,9 +161,8 @@ class Approaching:
         self._move.progress.waiting_for = ""
         seconds, after, left = clock.now() - started, drain.verified, drain.left
         log.info("drained a round in %.3f s; slowest batch by store: %s", seconds, drain.slowest_s)
-        return Round(seconds, after.keys - before.keys, after.bytes - before.bytes, left.keys, left.bytes), bool(
-            prepared
-        )
+        keys, size = after.keys - before.keys, after.bytes - before.bytes
+        return Round(seconds, keys, size, left.keys, left.bytes, prepared.queue_s if prepared else 0), bool(prepared)
 
     async def _prepare(self, hold: Hold) -> Prepared | None:
         state, self._told = self._site.journal.state, hold

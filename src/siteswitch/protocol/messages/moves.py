@@ -111,6 +111,8 @@ class Prepared(Struct):
     """Of the journal."""
     obstacle: str
     """Why it could not fence now."""
+    queue_s: float = 0
+    """For how long several writes to one of its databases have been open."""
 
 
 class Prepare(Call[Prepared | None]):
@@ -133,3 +135,5 @@ class Yield(Call[Handoff | None]):
     heir: str
     budget_s: float
     """How long the old scribe waits for the heir's opening."""
+    grace_s: float = 0
+    """How much of that it may give to the writes that it has admitted, before it fences."""
