@@ -16,6 +16,7 @@ from siteswitch.adoption.following import upkeep as tables
 from siteswitch.adoption.following.transactions import share_keys
 from siteswitch.auditor import upkeep
 from siteswitch.auditor.sweep import Sweeper
+from siteswitch.journal.parcels import open_channels
 from siteswitch.protocol.journal import LANES
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.auditors import Ping, StandAside, Trouble, Troubles
@@ -38,7 +39,7 @@ from siteswitch.stores.cell import Cell
 
 log = logging.getLogger(__name__)
 _SILENT_S = 1.5
-_COMPLAIN_S = 10.0
+_COMPLAIN_S = _CONNECT_S = 10.0
 _MAKE_WAY_S = 4.0
 _CALLED_AHEAD = 2
 """So many auditors are called beyond those that are silent."""
@@ -161,6 +162,9 @@ class Auditor:
     async def run(self) -> None:
         try:
             self._site.journal.watch(closely=False)
+            if self._site.config.carry_bytes:  # A promotion asks a far keeper about the puts that were in flight.
+                connect = partial(open_channels, self._site.journal)
+                self._site.tasks.spawn(repeat("connecting for parcels", connect, _CONNECT_S))
             self._site.tasks.spawn(repeat("looking for stuck work", self._complain, _COMPLAIN_S))
             for back, other in enumerate(self._others):
                 self._site.tasks.spawn(repeat(f"calling {other.name}", partial(self._ping, back, other), 0.3))

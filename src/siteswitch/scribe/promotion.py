@@ -1,7 +1,7 @@
 """What a new scribe owes to earlier epochs: it takes up their open intents, and has a failover's cells promoted.
 
-Each cell is promoted by itself. Writes open once all have been, or soon after the first. The journal's state then names
-the cells that are still waiting, which serve nothing, and whose old intents nobody else may settle.
+Each cell is promoted by itself. Writes open soon after half of them have been, and then in each late cell as it is. The
+journal's state names those that are waiting. They serve nothing, and nobody else may settle their old intents.
 """
 
 import asyncio
@@ -10,7 +10,7 @@ from collections.abc import Awaitable, Callable
 
 from msgspec.structs import replace
 
-from siteswitch.protocol.journal import PendingFailover
+from siteswitch.protocol.journal import LATE_CELLS_S, PendingFailover
 from siteswitch.protocol.ledger import Ledger
 from siteswitch.protocol.messages.recovery import Promote, Share
 from siteswitch.protocol.messages.scribes import Decide
@@ -24,8 +24,9 @@ from siteswitch.scribe.shards import pass_over_caches
 from siteswitch.scribe.term import Term
 from siteswitch.site import Site
 
-_STRAGGLERS_S = 2.0
-"""Writes to a waiting cell are refused, so they are all held for this long while the slower cells finish."""
+_TOGETHER_S = 0.1
+"""A waiting cell's reads wait too, where until the opening it served them as a standby. So cells open together unless
+they are this far apart."""
 _AGAIN_S = 0.1
 
 
@@ -46,6 +47,7 @@ class Promotions:
         """The one for each cell that may record its decisions."""
         self.obstacles: dict[int, str] = {}
         """The cells that are left, and what has last been in the way of each."""
+        self._late_at = -math.inf
 
     @property
     def _failover(self) -> PendingFailover:
@@ -61,13 +63,19 @@ class Promotions:
         if not term.state.promoted:
             while not await term.changed.until(lambda: len(self.obstacles) < len(cells), math.inf):
                 pass
-            await term.changed.until(lambda: not self.obstacles, _STRAGGLERS_S)
+            self._late_at = clock.now() + LATE_CELLS_S
+            await term.changed.until(lambda: 2 * len(self.obstacles) <= len(cells), LATE_CELLS_S)
+            await term.changed.until(lambda: not self.obstacles, _TOGETHER_S)
             # No write is acknowledged here while a guard of the old site can be sure that it is at the writer.
             await term.changed.until(lambda: self._failover.stayed, term.lease.earlier_until - clock.now())
             here = term.state.sites[self._site.name]
             if here.standing != "member":
                 term.amend_site(self._site.name, standing="member", floor=max(here.floor, self._failover.opened))
             term.amend(failover=replace(self._failover, promoted=True, waiting=tuple(self.obstacles)), urgent=True)
+
+    async def await_stragglers(self) -> None:
+        """Returns once every cell that is still waiting may be taken to be down."""
+        await self._term.changed.until(lambda: not self.obstacles or self._term.ended, self._late_at - clock.now())
 
     async def _insist(self, cell: int) -> None:
         term = self._term

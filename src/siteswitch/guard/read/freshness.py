@@ -20,6 +20,7 @@ from siteswitch.guard.lease import Lease
 from siteswitch.guard.read.doubts import Doubts, Moment
 from siteswitch.guard.read.held import Copy
 from siteswitch.payload import Payload
+from siteswitch.protocol.journal import LATE_CELLS_S
 from siteswitch.protocol.keys import Key, no_head
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
@@ -320,6 +321,8 @@ class Freshness:
 
     async def look_up(self, key: Key, *, use_cache: bool = True) -> Pointer:
         """As of a store that is up to the holder's floor at the moment of returning. Judge it before any wait."""
+        if self._holder.closed_shards:
+            await self._lease.await_promotion(self._stores.shard_index(key), LATE_CELLS_S)
         ticket = None
         for index in self._homes(key) if use_cache else ():
             if (node := self._nodes[index]).breaker.allows():

@@ -7,10 +7,11 @@ from dataclasses import dataclass, field
 from itertools import chain, islice
 
 from siteswitch.network.calls import Unreachable
-from siteswitch.protocol.journal import Carriage, Intent, Loss, PendingFailover
+from siteswitch.protocol.journal import LATE_CELLS_S, Carriage, Intent, Loss, PendingFailover
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.messages.recovery import Share
 from siteswitch.protocol.versions import Version, epoch_of, sequence_of
+from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import batches
 from siteswitch.runtime.tasks import chained
 from siteswitch.site import Site
@@ -102,7 +103,7 @@ async def read_window(
     # What every keeper has collected since was verified here.
     start = max(since, min((tip.start for tip in journal.tips.values()), default=0))
     past, ledger = await site.feed.recall(start, share.cell, failover.opened)
-    known = max(journal.tip.safe, failover.opened)
+    known, late_at = max(journal.tip.safe, failover.opened), 0.0
     async for batch in chained(past, journal.follow(ledger, pace_s=_PACE_S, for_cell=share.among_several)):
         for intents in batches(batch.committed, _BETWEEN_PAUSES):
             for intent in intents:
@@ -119,7 +120,10 @@ async def read_window(
                 raise Unreachable("the journal no longer waits for this report")
             now = batch.state.failover
         if batch.read >= known and now.promoted and share.cell not in now.waiting:
-            break
+            # A report that passes over a late cell's keys has to be written again.
+            late_at = late_at or clock.now() + LATE_CELLS_S
+            if not now.waiting or clock.now() >= late_at:
+                break
     if now.since < since:
         return await read_window(site, share, now, now.since, on_write)
     # An earlier failover's report may never have been finished, or may be only at the site that is now lost.
