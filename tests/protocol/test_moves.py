@@ -1,5 +1,7 @@
 """When a planned switch fences."""
 
+from dataclasses import replace
+
 import pytest
 
 from siteswitch.protocol.moves import Approach, Round
@@ -32,6 +34,11 @@ def test_it_waits_a_second_or_two_for_a_quicker_round_than_the_last():
     assert fenced_after([*steady(0.3)[:3], *steady(0.15)]) == pytest.approx(1.05)
     assert 1 < fenced_after(steady(0.3)) < 2
     assert fenced_after(steady(0.2)) == pytest.approx(0.8)
+
+
+def test_it_waits_for_a_queue_at_the_writer_to_end():
+    queued = [replace(one, queue_s=3) for one in steady(0.15)[:20]]
+    assert fenced_after([*queued, *steady(0.15)]) == pytest.approx(3.15)
 
 
 def test_it_goes_on_while_rounds_shrink():

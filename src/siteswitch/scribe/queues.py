@@ -17,7 +17,7 @@ from siteswitch.site import Site
 
 _SEVERAL = 8
 """Fewer are stragglers, such as a frozen process leaves."""
-_SLOW_S = 1.5
+_SLOW_S, _LATELY_S = 1.5, 3.0
 
 
 def _is_quick(write: Intent) -> bool:
@@ -49,4 +49,4 @@ class Queues:
 
     def is_creeping(self, write: Intent) -> bool:
         """Slow writes to its shard are still committing, so its age is no sign that its guard has died."""
-        return bool(self._crept_at) and clock.now() - self._crept_at.get(self._shard_of(write.key), -math.inf) < _SLOW_S
+        return clock.now() - self._crept_at.get(self._shard_of(write.key), -math.inf) < _LATELY_S
