@@ -10,4 +10,6 @@
 
 **Cost.** If the failover comes within 3 s of the fault, its first writes take up to 3 s longer. A later one costs one round trip in each process.
 
-**Test.** See `test_no_write_is_acknowledged_while_the_old_writer_answers_marked_reads`, in tests/simulation/test_acknowledgements.py.
+**Since.** [A leader lease](../waits.md) has replaced that wait.
+
+**Test.** See `test_the_old_writer_shows_no_client_less_than_it_has_written`, in tests/simulation/test_own_writes.py.

@@ -10,4 +10,6 @@
 
 **Cost.** Each process begins the wait as it hears that the switch is safe. At first it began on hearing of it, and an independent check showed in the simulator that the wait could then run out while the old leases were still being renewed. A write that is ready before that ends takes one more round trip, or up to 3 s beside a frozen process.
 
-**Test.** See `test_nor_is_one_acknowledged_after_a_switch` and the test after it, in tests/simulation/test_acknowledgements.py.
+**Since.** [A leader lease](../waits.md) has replaced that wait.
+
+**Test.** See `test_the_old_writer_shows_no_client_less_than_it_has_written`, in tests/simulation/test_own_writes.py.

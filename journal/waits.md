@@ -1,0 +1,132 @@
+# Taking the waits out of a switch and a failover
+
+## The problem
+
+Release 0.6.1 bought one promise with a wait: [a client sees its own write after a move](bugs/editor-misses-own-write-after-a-failover.md). A process of the old writer
+takes itself for the writer until its read lease ends, so the new site acknowledged nothing until then. Writes opened 2.7 s after a prompt failover, where they had taken 0.9.
+A switch's pause had doubled too, and 200 to 330 small puts went bare in each.
+
+Times here are simulated, from [waits/probe.py](waits/probe.py), at 400 writes a second. A round trip (RT) takes 85 ms, and stores and syncs take none.
+`--without` undoes one change. "Before" is `185e0232`.
+
+| ms | Before | After | Bound |
+| --- | --- | --- | --- |
+| A switch's gap in puts, in four switches | 245 to 254 | 164 to 174 | 130 |
+| Its slowest put, with half of the clients at the far site | 383 to 474 | 293 to 304 | |
+| Small puts that go bare in it | 31 to 57 | 0 | 0 |
+| From a failover's order, 0.3 s after the cut, until puts are answered | 2,723 | 532 | 255 |
+| The same for an order that comes with the cut | | 721 | |
+| From the cut until deletes are | 3,024 | 3,033 | The lease |
+
+## Who has to know that the writer has moved
+
+The wait was there for marked reads. To remove it we listed all that a replaced site could still say from its own data, and found that the wait had protected more than it was written for.
+
+| At the old site, within 3 s of the cut | Why an epoch in the request is not enough |
+| --- | --- |
+| A marked read | It is, if the client has one. |
+| The same from a client that is marked by its address | The balancer's highest epoch is stale at the balancer that is cut off with the old site. |
+| The same after a 307 | The acknowledgement comes from another host name, which sets another cookie. |
+| Any read through the SQL or the S3 gateway | Those clients can name nothing, and are sent to "the writer" by a health check. |
+| A delete's 404 or 412 | It is judged by a preview and has no intent, so no seal stops it. A client would be told that its new key is not there. The old scribe refused previews after 2 s, which the wait had outlasted by chance. |
+| A Django `POST` that wrote nothing and read no table | The same. One that read a table already waits for a safe entry. |
+
+A commit of adopted tables needed nothing more. Its intent is safe before it shows, so the seal stops it.
+
+| Option for those who name no epoch | Verdict |
+| --- | --- |
+| Ask a quorum for each read | It was the prototype's. It is right, but adds an RT to every SQL statement, and to every read of a program that has ever written. |
+| Keep the old wait for writes through the gateways | Those writes would open after 3 s, and the other rows above would stay open. Not built. |
+| **A leader lease of 0.45 s** | Chosen, with the quorum as its fallback. |
+
+The scribe cuts an entry every 0.1 s anyway, and each one that becomes safe renews its lease, so it costs no message. It lends what is left to the guards that ask, each about four times a second.
+The keepers say with their promises how long it may still last. A failover's own round trips take about as long, so it waits for almost nothing: 0 ms for an order 0.3 s after the cut, and 5 ms for one that comes with it.
+A switch stops the lending in its first round, while writes go on. `protocol/leadership.py` has the rules.
+
+The price is that a bad link delays a gateway's reads after 0.4 s, where they used to ride it out for 2.8 s. They wait, and fail only when the read lease ends.
+With a round trip above about 0.3 s the lease is often over before it is renewed, and such reads then ask the keepers.
+
+**The epoch is therefore a fast path.** A read that names one asks nobody, and depends on neither the scribe nor the link. That let the balancer be strict. A client that is marked by its address names none.
+Any answer but an acknowledgement empties the cookie. After any change it rests for a minute, since a browser keeps whichever answer came last, and that may be the old writer's.
+With hindsight the lease alone would keep the promise, with no header and no cookie.
+
+`model/readers.pml` holds, and fails without each of ten safeguards. The simulator's clients now read back each epoch's first five puts at every process, in each of the three ways, and the rule `own_writes` judges that.
+tests/simulation/test_own_writes.py takes each safeguard out. Three of them are tried under a lease four times as long, since at 80 ms a move takes about as long as the real one.
+
+Deletes still wait for the old readers. Each guard had up to 32 calls waiting at each keeper for that. Once its oldest has waited 0.5 s, it now sends one every 0.5 s. We first meant to send none, but a lost call would then stop every delete for 3 s.
+A call now also outlasts the longest lease. One of 2 s was repeated only when the silent keeper's had timed out, which could add 0.9 s.
+
+## The switch
+
+Counted from the heir's `Yield`:
+
+| | Before | After |
+| --- | --- | --- |
+| The old scribe stops admitting | 43 | 43 |
+| The last put is answered there | 44 to 55 | 129 to 140 |
+| It fences | 54 | 140 |
+| The heir opens | 120 | 211 |
+| Its first intents are safe | 207 | 299 |
+| The first put is answered | 301, after `Confirm` and the old readers | 303 |
+
+| Change | What it gains by itself |
+| --- | --- |
+| No wait for the old readers | Nothing: the gap stayed at 246 to 260, since `Confirm` ran beside it. It cut the calls to keepers from about 170 to about 65. |
+| The heir counts the keepers that it watches as answering | Without it the gap is 251 to 260, and 60 to 66 puts go bare. |
+| Admitted writes get an RT to finish before the fence | No gain in the gap, which is 167 to 174 without it. The slowest put falls from 382 to 395, to about 300. It adds an RT to the pause that the switch reports, which is now about what clients see. |
+
+The 40 ms above the bound are the last drain, and the first entry's batching.
+
+### The writer's queue
+
+A fence waits for the commits under way, and blocks new ones. One took 3.8 s after a prediction of 0.3, because the prediction looked only at the new site. Each round now brings the age of the eighth-oldest open write of any one shard, and the switch takes that for part of its pause.
+The oldest alone would have let one frozen process hold up a switch.
+
+Settling an intent closes the same gate, and the scribe did so for every write that a queue had kept for 3 s. While slow writes to that shard are still committing, it now waits for 10 s. A switch's rounds settle one batch of large uploads at a time, where four could wait at once.
+These were shown only in the simulator.
+
+The four expected failures in tests/protocol/test_moves.py ask for a fence at the first round of 0.2 s or more. We left them: that is a last drain of 0.12 s, and so a gap of about 0.25.
+
+## The failover
+
+Counted from the order, 0.3 s after the cut:
+
+| | Before | After |
+| --- | --- | --- |
+| The keepers' tips are known | 94 | 7 |
+| They have promised | 179 | 92 |
+| The opening is safe | 268 | 180 |
+| The witness has said which parcels it has | 380 | Not needed in this run. It adds 85. |
+| The promotion's decisions are safe | 483 | 315 |
+| The fences open | 585 | 343 |
+| The first intent is safe | 682 | 434 |
+| Its outcome is | 780 | 532 |
+| The old readers' leases have ended | 2,723 | Only deletes wait. |
+
+| Change | What it gains by itself |
+| --- | --- |
+| No wait for the old readers | 2,723 to 780 |
+| The first try stands on the tips that the scribe watches | 82. The tips must be under 0.5 s old, or a site that had just been cut off would promise an epoch that it cannot win. |
+| The scribe tells its own keepers at once what is safe | 63. They used to hear it with the next heartbeat. |
+| A keeper that lacks entries asks the old writer last | Up to 2.5 s, for an order just after the cut, by the prototype's runs. |
+| The auditors keep their connections for parcels open | Up to 2 RT on real sockets, by reasoning. The simulator does not charge for connecting. |
+
+**The bound of 3 RT is missed: it takes 5, or 6 with the parcels.** We built neither of the two steps that are left.
+
+- The promises could say which parcels each keeper has. The scribe would have to pass that on to each cell's promotion, as evidence that a put was never acknowledged. That is a second way to reach a verdict that loses data if it is wrong, for 85 ms in some failovers.
+- The first intents could ride with the decisions. But a carried put pins its files' versions as soon as it has its own, and before the promotion a lost file still looks whole.
+
+The opening and the decisions cannot share an RT while a promotion applies only what is safe.
+
+### Each cell by itself
+
+Writes used to be held for up to 2 s after the first cell was promoted, for the slowest. The plain remedy is to open with the first. But a cell that is waiting serves no reads, while until the opening it serves them as a standby.
+A site has 200 reads for each write, so that would stall most reads to hurry a few writes. Writes therefore open once half of the cells are promoted and the rest have had 0.1 s more.
+A late cell's reads then wait for up to 2 s, and its writes for 4, as do those of pages that list its files. With one of two cells 1.5 s late, the other answers puts within 0.8 s of the order, and nothing is refused.
+
+The report and the order's answer still wait 2 s for a late cell. A cell's report that has passed over another's keys must be written again.
+
+## Left out
+
+Early deletes gained 42 ms, and nothing behind relays. In the prototype three recoveries took "no outcome" for "not acknowledged", and two of them brought a key back.
+[variants/early-deletes.patch](variants/early-deletes.patch) keeps that prototype, against `c762923b`. It also has conditional puts in one round trip, which share its rule that no other write of the key is open.
