@@ -44,11 +44,14 @@ The keepers say with their promises how long it may still last. A failover's own
 A switch stops the lending in its first round, while writes go on. `protocol/leadership.py` has the rules.
 
 The price is that a bad link delays a gateway's reads after 0.4 s, where they used to ride it out for 2.8 s. They wait, and fail only when the read lease ends.
-With a round trip above about 0.3 s the lease is often over before it is renewed, and such reads then ask the keepers.
+With a round trip above about 0.33 s, as on a full link, the lease is over before it is renewed. Each statement of a gateway then asks the keepers, which costs it an RT, and 0.25 s more while the scribe is frozen.
 
 **The epoch is therefore a fast path.** A read that names one asks nobody, and depends on neither the scribe nor the link. That let the balancer be strict. A client that is marked by its address names none.
 Any answer but an acknowledgement empties the cookie. After any change it rests for a minute, since a browser keeps whichever answer came last, and that may be the old writer's.
 With hindsight the lease alone would keep the promise, with no header and no cookie.
+
+An independent check found two holes in the first version. A Django `GET` that commits, such as a login's callback, gave no epoch, so its client went on naming the old one. And a switch took an outstanding loan for an obstacle.
+After any round of over 5 s the lending had resumed, so one gateway could make it abort. The heir now just waits for the loan to end before it fences.
 
 `model/readers.pml` holds, and fails without each of ten safeguards. The simulator's clients now read back each epoch's first five puts at every process, in each of the three ways, and the rule `own_writes` judges that.
 tests/simulation/test_own_writes.py takes each safeguard out. Three of them are tried under a lease four times as long, since at 80 ms a move takes about as long as the real one.

@@ -31,7 +31,9 @@ parser.add_argument("--switches", type=int, default=6)
 parser.add_argument("--after", type=float, default=0.3, help="from the fault to the order")
 parser.add_argument("--cost", action="store_true")
 parser.add_argument("--trace", action="store_true")
-parser.add_argument("--without", action="append", default=[], choices="seeding grace glance telling lease".split())
+parser.add_argument(
+    "--without", action="append", default=[], choices=["seeding", "grace", "glance", "telling", "lease"]
+)
 args = parser.parse_args()
 KINDS = {"put": 12, "conditional": 4, "bare": 2, "delete": 2}
 QUIET = {"Renew", "Gossip", "Marks", "Ping", "StandAside", "Inquire", "Settle"}
@@ -146,11 +148,16 @@ async def switch(world, load, calls, faults, operator):
             own = [one for one in load.done if one[2] == kind and one[0] > began]
             gap = max(b[0] - a[0] for a, b in itertools.pairwise(own))
             last, first = max(o[0] for o in own if o[3] != to), min(o[0] for o in own if o[3] == to)
-            parts.append(f"{kind} {ms(gap)} ({ms(last - zero)}..{ms(first - zero)}) slowest {ms(max(o[1] for o in own))}")
+            parts.append(
+                f"{kind} {ms(gap)} ({ms(last - zero)}..{ms(first - zero)}) slowest {ms(max(o[1] for o in own))}"
+            )
         went_bare = sum(one[5] for one in load.done if one[0] > began and one[2] == "put")
         asked = sum(call[4] == "AwaitCleared" and zero < call[0] < zero + 0.6 for call in calls)
-        print(f"{ended.outcome}: gap (last..first answer after Yield): {'; '.join(parts)}; "
-              f"small puts gone bare {went_bare}; AwaitCleared calls {asked}", flush=True)
+        print(
+            f"{ended.outcome}: gap (last..first answer after Yield): {'; '.join(parts)}; "
+            f"small puts gone bare {went_bare}; AwaitCleared calls {asked}",
+            flush=True,
+        )
         if args.trace and not turn:
             show_trace(calls, zero, zero + 0.45, lambda who, what: "scribe" in who or who.startswith("west-web"))
 
@@ -170,17 +177,29 @@ async def failover(world, load, calls, faults, operator):
                 guard = world.services[web := load.dice.choice(webs)]
                 with contextlib.suppress(Refused):
                     put = dict(data=data, body=Payload(render(data)), condition=condition)
-                    await world.ask(web, guard.delete("page", name) if kind == "delete" else guard.put("page", name, **put), 30)
+                    await world.ask(
+                        web, guard.delete("page", name) if kind == "delete" else guard.put("page", name, **put), 30
+                    )
                     return opened.setdefault(kind, world.loop.now)
                 await asyncio.sleep(0.005)
 
         await asyncio.gather(*(first(kind, load.written[0] if kind == "delete" else kind) for kind in KINDS))
         ended = await failing
-    print(f"ordered {args.after} s after the fault; first answers after the order:", {k: ms(v - order) for k, v in opened.items()})
-    print(f"  after the fault: { {k: ms(v - fault) for k, v in opened.items()} }; complete={ended.complete};",
-          ", ".join(f"{step.name} {ms(step.seconds)}" for step in ended.steps))
+    print(
+        f"ordered {args.after} s after the fault; first answers after the order:",
+        {k: ms(v - order) for k, v in opened.items()},
+    )
+    print(
+        f"  after the fault: { {k: ms(v - fault) for k, v in opened.items()} }; complete={ended.complete};",
+        ", ".join(f"{step.name} {ms(step.seconds)}" for step in ended.steps),
+    )
     if args.trace:
-        show_trace(calls, order, order + 1.2, lambda who, what: who.startswith("west") and what != "Peek" or "scribe" in who and "west" in who)
+        show_trace(
+            calls,
+            order,
+            order + 1.2,
+            lambda who, what: (who.startswith("west") and what != "Peek") or ("scribe" in who and "west" in who),
+        )
 
 
 async def script(world, clients, faults, operator):
@@ -208,7 +227,9 @@ def undo(change):
         election._glance = lambda *_: None
     elif change == "telling":
         send = term.Term._send
-        term.Term._send = lambda t, keepers, entries: (entries or keepers is t._journal.keepers) and send(t, keepers, entries)
+        term.Term._send = lambda t, keepers, entries: (
+            (entries or keepers is t._journal.keepers) and send(t, keepers, entries)
+        )
     elif change == "lease":
         term.LeaderLease.follow = lambda *_: None
 

@@ -200,6 +200,17 @@ print(*(Client().get("/wiki/Named/", headers=headers).status_code for headers in
     ]
 
 
+def test_a_get_that_commits_gives_the_epoch_too(django_site):
+    code = """from django.http import HttpResponse
+from django.test import RequestFactory
+from siteswitch.django.middleware import GuardMiddleware
+from wiki.models import Page
+for work in (Page.objects.count, lambda: Page.objects.create(title="Confirmed")):
+    answer = GuardMiddleware(lambda _: HttpResponse(work()))(RequestFactory().get("/"))
+    print(answer.status_code, "Siteswitch-Epoch" in answer)"""
+    assert django_site.shell("east", code).splitlines()[:2] == ["200 False", "200 True"]
+
+
 async def test_a_delete_that_was_given_up_in_gunicorn_s_queue_is_not_run(django_site, browser):
     await browser.edit("east", "Kept", "text")
     request = f"POST /wiki/Kept/delete HTTP/1.0\r\nCookie: csrftoken={TOKEN}\r\nX-CSRFToken: {TOKEN}\r\n\r\n"

@@ -51,6 +51,8 @@ async def test_no_spelling_of_metrics_is_passed_on(haproxy, file):
 
 async def test_a_read_names_an_epoch_only_while_all_of_its_client_s_writes_were_answered_in_it(haproxy, file):
     async def answer(request):
+        if request.query:
+            return web.Response(headers={marks.EPOCH: request.query["commits-in"]})
         if request.method == "GET":
             return web.Response(text=" ".join(request.headers.get(name, "-") for name in (marks.SITE, marks.EPOCH)))
         epoch = await request.text()
@@ -90,6 +92,11 @@ async def test_a_read_names_an_epoch_only_while_all_of_its_client_s_writes_were_
         await write("5")
         await write("4")  # The old writer's answer has been overtaken.
         assert await read(browser) == "writer -"
+
+        a_minute_passes()
+        await browser.get(url, params={"commits-in": "6"})
+        a_minute_passes()
+        assert await read(browser) == "writer 6"
 
 
 async def test_a_client_with_no_cookies_still_reads_from_the_writer_after_a_reload(haproxy, file):

@@ -274,6 +274,25 @@ def test_a_read_that_names_no_epoch_stays_within_the_site_and_needs_no_scribe():
     assert holds(read_at_the_writer, Layout())
 
 
+async def switch_beside_a_reader(most_s, world, clients, faults, operator):
+    async def read():
+        while await answers(world, OLD):
+            await asyncio.sleep(0.01)
+
+    await asyncio.sleep(4)
+    reading = asyncio.create_task(read())
+    await asyncio.sleep(0.1)
+    ended = await operator.order(Switch("west"))
+    await reading
+    assert ended.outcome == "done" and ended.write_pause_seconds < most_s
+
+
+@pytest.mark.parametrize(("recalled_for_s", "most_s"), [(5, 0.15), (0.01, 0.15 + LEAD_S)], ids=["quick", "slow rounds"])
+def test_a_loan_of_the_leader_lease_stops_no_switch(monkeypatch, recalled_for_s, most_s):
+    monkeypatch.setattr(leadership, "_SWITCHING_S", recalled_for_s)
+    assert run_script(partial(switch_beside_a_reader, most_s), Layout()).offences == []
+
+
 async def delete_throughout_a_failover(world, clients, faults, operator):
     guard, names = world.services[NEW], [str(number) for number in range(200)]
     await asyncio.gather(*(world.ask(OLD, world.services[OLD].put("page", name), 10) for name in names))

@@ -70,17 +70,15 @@ class GuardMiddleware:
             with serving(whole) as scope, contextlib.closing(whole):
                 response = _conclude(request, whole, self._respond(request, whole))
         except GuardError as error:
-            return _answer(request, error, whole.outcome)
+            return _with_epoch(_answer(request, error, whole.outcome), whole)
         if response.status_code == 307 and isinstance(whole.outcome.error, WrongSite) and not _await_switch():
             response = _instead(response, _answer(request, Unavailable(_SWITCHING), whole.outcome))
-        if not whole.is_safe and marks.may_acknowledge(response.status_code):
-            response[marks.EPOCH] = guard().epoch()
         if not scope.cacheable:
             add_never_cache_headers(response)
         if isinstance(response, StreamingHttpResponse) and not getattr(response, "file_to_stream", None):
             stream = _stream_async if response.is_async else _stream
             response.streaming_content = stream(response.streaming_content, scope)  # type: ignore[arg-type]
-        return response
+        return _with_epoch(response, whole)
 
     def _respond(self, request: HttpRequest, whole: RequestTransaction) -> HttpResponseBase:
         try:
@@ -99,6 +97,14 @@ class GuardMiddleware:
     def process_exception(self, request: HttpRequest, error: Exception) -> HttpResponse | None:
         """So that Django does not report it as a bug. `_conclude` has the last word."""
         return _answer(request, error, current().outcome) if isinstance(error, GuardError) else None
+
+
+def _with_epoch(response: HttpResponseBase, whole: RequestTransaction) -> HttpResponseBase:
+    """A GET may write too, as a login's callback does, and its client's next read must not name an earlier epoch."""
+    outcome = whole.outcome
+    if outcome.took_effect or outcome.files or (not whole.is_safe and marks.may_acknowledge(response.status_code)):
+        response[marks.EPOCH] = guard().epoch()
+    return response
 
 
 def _metrics() -> HttpResponse:

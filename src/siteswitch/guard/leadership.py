@@ -37,6 +37,10 @@ class Leadership:
         return bool((state := self._holder.state) and state.writer == self._site.name)
 
     @property
+    def last_move(self) -> str:
+        return state.operation if (state := self._holder.state) else ""
+
+    @property
     def is_sure(self) -> bool:
         """No other site has acknowledged a write since this one began to write."""
         return clock.now() < self._lent_until

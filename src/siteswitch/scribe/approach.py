@@ -54,7 +54,7 @@ class Approaching:
         self._approach, self._holds = Approach(order.drain_timeout_s), Holds(order.drain_timeout_s)
         self._told: Hold = {}
         self._in_rounds = False
-        self._obstacle = ""
+        self._obstacle, self._lent_until = "", 0.0
         self.drain = SiteDrain(site, move.progress.operation, tasks)
 
     @property
@@ -82,6 +82,8 @@ class Approaching:
             self._in_rounds = True
             await self._clear_the_way()
             await self._go_round()
+            if (lent_s := self._lent_until - clock.now()) > 0:  # Or the old scribe would wait within the pause.
+                await asyncio.sleep(lent_s)
         except BaseException:
             if self._told:
                 site.tasks.spawn(self._prepare({}))
@@ -150,7 +152,7 @@ class Approaching:
         """Also returns whether the old site's scribe took part."""
         journal, drain, started, before = self._site.journal, self.drain, clock.now(), self.drain.verified
         if prepared := await self._prepare(hold):
-            end = prepared.end
+            end, self._lent_until = prepared.end, clock.now() + prepared.lent_s - journal.round_trip_s
         else:
             started = clock.now()
             end = max((tip.last for tip in (await journal.survey()).values()), default=journal.tip.last)

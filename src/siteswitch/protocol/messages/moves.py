@@ -113,6 +113,8 @@ class Prepared(Struct):
     """Why it could not fence now."""
     queue_s: float = 0
     """For how long several writes to one of its databases have been open."""
+    lent_s: float = 0
+    """For how much longer its guards may count on its leader lease."""
 
 
 class Prepare(Call[Prepared | None]):
