@@ -176,7 +176,7 @@ async def failover(world, load, calls, faults, operator):
             while True:
                 guard = world.services[web := load.dice.choice(webs)]
                 with contextlib.suppress(Refused):
-                    put = dict(data=data, body=Payload(render(data)), condition=condition)
+                    put = {"data": data, "body": Payload(render(data)), "condition": condition}
                     await world.ask(
                         web, guard.delete("page", name) if kind == "delete" else guard.put("page", name, **put), 30
                     )
@@ -237,7 +237,7 @@ def undo(change):
 for change in args.without:
     undo(change)
 n = args.shards
-large = dict(keepers=3, scribes=2, relays=n // 4) if args.cost else {}
+large = {"keepers": 3, "scribes": 2, "relays": n // 4} if args.cost else {}
 layout = Layout(shards=n, auditors=n, caches=n, web_processes=3 * n, carry_bytes=1000, **large)
 with contextlib.suppress(RuntimeError):  # The script ends its process, or the simulator would check every key.
     run_script(script, layout, 0)
