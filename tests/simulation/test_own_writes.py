@@ -274,7 +274,7 @@ def test_a_read_that_names_no_epoch_stays_within_the_site_and_needs_no_scribe():
     assert holds(read_at_the_writer, Layout())
 
 
-async def switch_beside_a_reader(most_s, world, clients, faults, operator):
+async def switch_beside_a_reader(lag_s, most_s, world, clients, faults, operator):
     async def read():
         while await answers(world, OLD):
             await asyncio.sleep(0.01)
@@ -282,15 +282,17 @@ async def switch_beside_a_reader(most_s, world, clients, faults, operator):
     await asyncio.sleep(4)
     reading = asyncio.create_task(read())
     await asyncio.sleep(0.1)
-    ended = await operator.order(Switch("west"))
-    await reading
+    with faults.lagging("rows", lag_s):
+        await write(clients, PAGE)
+        ended = await operator.order(Switch("west"))
+    reading.cancel()
     assert ended.outcome == "done" and ended.write_pause_seconds < most_s
 
 
-@pytest.mark.parametrize(("recalled_for_s", "most_s"), [(5, 0.15), (0.01, 0.15 + LEAD_S)], ids=["quick", "slow rounds"])
-def test_a_loan_of_the_leader_lease_stops_no_switch(monkeypatch, recalled_for_s, most_s):
-    monkeypatch.setattr(leadership, "_SWITCHING_S", recalled_for_s)
-    assert run_script(partial(switch_beside_a_reader, most_s), Layout()).offences == []
+@pytest.mark.parametrize(("lag_s", "most_s"), [(0, 0.15), (0.8, 1 + LEAD_S)], ids=["quick rounds", "slow rounds"])
+def test_a_loan_of_the_leader_lease_stops_no_switch(monkeypatch, lag_s, most_s):
+    monkeypatch.setattr(leadership, "_SWITCHING_S", LEAD_S + 0.05)  # A slow round outlasts it.
+    assert run_script(partial(switch_beside_a_reader, lag_s, most_s), Layout()).offences == []
 
 
 async def delete_throughout_a_failover(world, clients, faults, operator):
