@@ -177,7 +177,7 @@ class Writer:
         if job.fate != Fate.COMMITTED:
             return await self._explain(course, job, settled)
         assert job.verdict
-        await self._acknowledge(write, job.version, job.waits, job.evicted, job.confirmed)
+        await self._acknowledge(job.version, job.waits, job.evicted, job.confirmed)
         carried, created = job.carriage >= Carriage.CARRIED, job.verdict.result == Result.CREATED
         return Receipt(job.version, created, carried, not carried, job.carriage == Carriage.SENT)
 
@@ -239,7 +239,7 @@ class Writer:
             raise OutcomeUnknown("An earlier try was committed, but has been set aside since. Send it again.")
         waits = waits_for(resend) & ~Wait.OUTCOME if made <= settled else waits_for(resend)
         confirmed = self.admission.confirm(made, Fate.COMMITTED) if Wait.OUTCOME in waits else None
-        await self._acknowledge(resend, version, waits, self._evict(resend, version), confirmed)
+        await self._acknowledge(version, waits, self._evict(resend, version), confirmed)
         return Receipt(answer)
 
     async def acknowledge_delete(self, version: Version, timeout_s: float) -> None:
@@ -255,7 +255,6 @@ class Writer:
 
     async def _acknowledge(
         self,
-        write: Write,
         version: Version,
         waits: Wait,
         evicted: Sequence[Awaitable[None]],
