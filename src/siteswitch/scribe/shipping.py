@@ -4,6 +4,7 @@ import asyncio
 from collections import deque
 from collections.abc import Sequence
 from contextlib import suppress
+from typing import NamedTuple
 
 from siteswitch.journal.parcels import open_channels
 from siteswitch.network.calls import Unreachable
@@ -13,7 +14,7 @@ from siteswitch.protocol.journal import Carriage
 from siteswitch.protocol.messages.parcels import Keep, Parcel, Ship, bytes_in
 from siteswitch.protocol.versions import NEWER_THAN_ANY, Version
 from siteswitch.runtime import clock
-from siteswitch.runtime.batcher import Batcher
+from siteswitch.runtime.batcher import ANY_NUMBER, Batcher, runs_of
 from siteswitch.runtime.breaker import Breaker
 from siteswitch.runtime.retry import repeat
 from siteswitch.scribe.term import Term
@@ -31,6 +32,12 @@ async def keep_channels_open(site: Site) -> None:
         await repeat("connecting for parcels", lambda: open_channels(site.journal), _CONNECT_S)
 
 
+class _Waiting(NamedTuple):
+    parcels: list[Parcel]
+    carriage: asyncio.Future[Carriage]
+    """The most that these puts may count on. It is cancelled once they have been answered without it."""
+
+
 class _Route:
     def __init__(self, keepers: Sequence[str]) -> None:
         self.keepers, self.budget, self.breaker = deque(keepers), Budget(), Breaker(0.05, 1.0)
@@ -42,9 +49,7 @@ class Shipper:
         self._routes = [_Route(keepers) for place, keepers in self._places.items() if place in term.state.voters]
         self._budgets = {keeper: route.budget for route in self._routes for keeper in route.keepers}
         apart_s = paces.beat_s(len(site.config.places[site.name].relays))
-        self._shipments = Batcher(
-            term.tasks, self._send, at_once=5_000, apart_s=apart_s, weigh=bytes_in, max_bytes=_SHIPMENT_BYTES
-        )
+        self._shipments = Batcher(term.tasks, self._dispatch, at_once=1, size=ANY_NUMBER, apart_s=apart_s)
         term.on_round_trip = self._note_round_trip
 
     def _note_round_trip(self, keeper: str, seconds: float) -> None:
@@ -56,7 +61,9 @@ class Shipper:
         ours = [parcel for parcel in call.parcels if parcel[0] > term.state.opened and parcel[0] in term.open]
         if term.ended or not ours:
             return None
-        shipping, last = self._shipments.submit(ours), max(version for version, _ in ours)
+        shipping: asyncio.Future[Carriage] = asyncio.get_running_loop().create_future()
+        self._shipments.submit(_Waiting(ours, shipping))
+        last = max(version for version, _ in ours)
 
         def may_be_left_out(put: Version) -> bool:
             return any(pin in term.open and term.carried.get(pin) != Carriage.EARLY for pin in call.pins.get(put, ()))
@@ -68,10 +75,12 @@ class Shipper:
         def is_over() -> bool:
             return term.ended or term.withdrawn_above < NEWER_THAN_ANY
 
-        if await term.changed.until(lambda: term.safe >= last or is_over(), _SAFE_WAIT_S) and not shipping.done():
-            await asyncio.wait([shipping], timeout=0 if is_over() else LATE_S)
-        carriage = shipping.result() if shipping.done() and not shipping.exception() else Carriage.SENT
-        shipping.cancel()
+        try:
+            if await term.changed.until(lambda: term.safe >= last or is_over(), _SAFE_WAIT_S) and not shipping.done():
+                await asyncio.wait([shipping], timeout=0 if is_over() else LATE_S)
+            carriage = shipping.result() if shipping.done() else Carriage.SENT
+        finally:
+            shipping.cancel()
         answers: dict[Version, Carriage] = {}
         for version, _ in ours:
             if version <= term.safe and version in term.open:
@@ -81,27 +90,29 @@ class Shipper:
                 term.carried[version] = max(answers[version], term.carried.get(version, Carriage.BARE))
         return [answers.get(version) for version, _ in call.parcels]
 
-    async def _send(self, calls: list[list[Parcel]]) -> Sequence[Carriage]:
-        """The most that these puts may count on."""
+    async def _dispatch(self, calls: list[_Waiting]) -> Sequence[None]:
+        """No parcel outwaits a beat here: each is sent, goes bare for want of room, or is dropped with its caller. So
+        the routes' budgets bound all that the scribe holds, and a surplus makes no other parcel late."""
         term, now = self._term, clock.now()
-        routes = [route for route in self._routes if route.budget.has_room(now) and not route.breaker.is_resting]
-        routes = [route for route in routes if not term.held.keys().isdisjoint(route.keepers)]  # It answers at all.
-        if len(routes) < 2:
-            return [Carriage.BARE] * len(calls)
-        call = Keep(term.state.epoch, [parcel for call in calls for parcel in call], pass_on=True)
-        size, held = bytes_in(call.parcels), 0
-        sending = [term.tasks.spawn(self._send_to(route, call, route.budget.send(size, now))) for route in routes]
-        for answered, sent in enumerate(asyncio.as_completed(sending), 1):
-            if (held := held + await sent) == 2:
-                return [Carriage.EARLY] * len(calls)
-            if held + len(sending) - answered < 2:
-                break
-        return [Carriage.BARE] * len(calls)  # Their parcels will never be safe, and their clients must be told.
+        answering = [route for route in self._routes if not term.held.keys().isdisjoint(route.keepers)]
+        awaited = (call for call in calls if not call.carriage.done())
+        for run in runs_of(awaited, lambda call: bytes_in(call.parcels), _SHIPMENT_BYTES):
+            routes = [route for route in answering if route.budget.has_room(now) and not route.breaker.is_resting]
+            if len(routes) < 2:
+                _answer(run, Carriage.BARE)
+                continue
+            keep = Keep(term.state.epoch, [parcel for call in run for parcel in call.parcels], pass_on=True)
+            size = bytes_in(keep.parcels)
+            sending = []
+            for route in routes:
+                route.breaker.allows()
+                sending.append(term.tasks.spawn(self._send_to(route, keep, route.budget.send(size, now))))
+            term.tasks.spawn(_answer_once_known(run, sending))
+        return [None] * len(calls)
 
     async def _send_to(self, route: _Route, call: Keep, shipment: Shipment) -> bool:
         """Whether that place holds them. A keeper that has fallen silent is passed over."""
         keeper = next((name for name in route.keepers if name in self._term.held), route.keepers[0])
-        route.breaker.allows()
         holders: list[str] = []
         with suppress(Unreachable):
             holders = await self._site.network.call(keeper, call, _ANSWER_S)
@@ -113,3 +124,18 @@ class Shipper:
         route.keepers.remove(keeper)
         route.keepers.append(keeper)
         return False
+
+
+async def _answer_once_known(run: list[_Waiting], sending: list[asyncio.Task[bool]]) -> None:
+    held = 0
+    for answered, sent in enumerate(asyncio.as_completed(sending), 1):
+        held += await sent
+        if held == 2 or held + len(sending) - answered < 2:
+            break
+    _answer(run, Carriage.EARLY if held == 2 else Carriage.BARE)  # Clients must be told if they will never be safe.
+
+
+def _answer(run: list[_Waiting], carriage: Carriage) -> None:
+    for call in run:
+        if not call.carriage.done():
+            call.carriage.set_result(carriage)
