@@ -2,6 +2,7 @@
 
 import dataclasses
 import json
+import os
 import signal
 from collections.abc import Callable
 from functools import wraps
@@ -16,7 +17,7 @@ from siteswitch_lab import binaries, credentials
 from siteswitch_lab.errors import LabError, UsageError
 from siteswitch_lab.lab import Lab
 from siteswitch_lab.link.conditions import STORES
-from siteswitch_lab.plan import CARRY_VARIABLE, PLACES, SITES
+from siteswitch_lab.plan import CARRY_VARIABLE, PLACES, REPLICATION_VARIABLE, SITES, WAYS
 from siteswitch_lab.scale import pack as packing
 from siteswitch_lab.scale.layout import RUNS, SPREAD, inventory
 
@@ -34,8 +35,24 @@ _FOLDER = click.option(
 )
 
 
+def _replicate(_: click.Context, __: click.Parameter, way: str | None) -> None:
+    if way:
+        os.environ[REPLICATION_VARIABLE] = way
+
+
 def carry_option(default: int | None = None) -> Callable[[Callable[..., Any]], Any]:
-    return click.option(
+    """How a new lab's puts reach the other site."""
+    replication = click.option(
+        "--replication",
+        type=click.Choice(list(WAYS)),
+        expose_value=False,
+        callback=_replicate,
+        envvar=REPLICATION_VARIABLE,
+        show_envvar=True,
+        help="What brings a new lab's rows and content to the standby: the stores (the default), or the journal. "
+        "`mixed` has no subscription, and one Cassandra over both sites.",
+    )
+    carry = click.option(
         "--carry-bytes",
         type=click.IntRange(0, 1 << 20),
         default=default,
@@ -44,6 +61,7 @@ def carry_option(default: int | None = None) -> Callable[[Callable[..., Any]], A
         show_envvar=True,
         help="The largest put that rides in a new lab's journal. With 0, none does.",
     )
+    return lambda command: carry(replication(command))
 
 
 @click.group()

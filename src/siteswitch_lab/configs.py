@@ -5,11 +5,12 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import quote, urlencode
 
+import msgspec
 import tomli_w
 
 from siteswitch.config import BodyStore
 from siteswitch_lab.folder import Folder, write_private
-from siteswitch_lab.plan import HARNESS_ROLES, PRODUCT_ROLES, SITES, Node, Plan
+from siteswitch_lab.plan import HARNESS_ROLES, PRODUCT_ROLES, SITES, WAYS, Node, Plan
 
 USER = "siteswitch"
 PLAIN_USER = "harness"
@@ -101,7 +102,7 @@ def few_of(addresses: list[str], turn: int) -> list[str]:
 
 
 def _config(folder: Folder, home: str | None, reader: Node | None = None) -> dict[str, Any]:
-    plan = folder.plan
+    plan, way = folder.plan, folder.plan.options.replication
 
     def at(node: Node, service: str = "main") -> str:
         if node.role == "cache" and reader and reader.role == "auditor":
@@ -130,6 +131,7 @@ def _config(folder: Folder, home: str | None, reader: Node | None = None) -> dic
         # Shards already spread the auditors' work, and each slice of each reads the whole journal.
         **({"slices": 1} if plan.here and plan.options.shards > 1 else {}),
         **({} if plan.options.carry_bytes is None else {"carry_bytes": plan.options.carry_bytes}),
+        **({} if way == "stores" else {"replication": msgspec.to_builtins(WAYS[way])}),
         "kinds": {"page": {"body": page_store(plan), "render": "lorewiki.render:render"}, "media": {"body": "blobs"}},
         "tls": {
             "ca_file": str(folder.ca_file),

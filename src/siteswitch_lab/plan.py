@@ -8,7 +8,7 @@ import msgspec
 from msgspec import Meta, Struct, field
 from msgspec.structs import replace
 
-from siteswitch.config.settings import CarryBytes
+from siteswitch.config.settings import CarryBytes, Replication
 from siteswitch.protocol.shares import Share
 from siteswitch_lab.errors import UsageError
 
@@ -16,8 +16,17 @@ SITES = ("east", "west")
 PLACES = (*SITES, "witness")
 CORES_VARIABLE = "SITESWITCH_LAB_CORES"
 CARRY_VARIABLE = "SITESWITCH_LAB_CARRY_BYTES"
+REPLICATION_VARIABLE = "SITESWITCH_LAB_REPLICATION"
 BARE = {"carry_bytes": 0}
 """The options of a lab in which a failover loses every write that trails."""
+
+Way = Literal["stores", "mixed", "journal"]
+WAYS: dict[Way, Replication] = {
+    "stores": Replication(rows="store", content="store"),
+    "mixed": Replication(rows="journal", content="store"),
+    "journal": Replication(rows="journal", content="journal"),
+}
+"""With the last, each site has a Cassandra of its own, and PostgreSQL is not set up for logical replication."""
 
 Size = Literal["small", "ha"]
 Role = Literal[
@@ -78,6 +87,13 @@ def _carry_bytes() -> int | None:
         raise UsageError(f"{CARRY_VARIABLE} must be a number of bytes: {error}.") from error
 
 
+def _way() -> Way:
+    text = os.environ.get(REPLICATION_VARIABLE) or "stores"
+    if way := next((way for way in WAYS if way == text), None):
+        return way
+    raise UsageError(f"{REPLICATION_VARIABLE} must be one of {', '.join(WAYS)}.")
+
+
 class Options(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     size: Size = "small"
     witness: bool = True
@@ -94,6 +110,7 @@ class Options(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     pages_list_files: bool = False
     carry_bytes: CarryBytes | None = field(default_factory=_carry_bytes)
     """None leaves the product's default."""
+    replication: Way = field(default_factory=_way)
     stores_only: bool = False
     superuser: bool = True
     """Without one, the harness has a role of its own in PostgreSQL, with only the rights that it needs."""
@@ -162,6 +179,14 @@ class Plan(Struct, frozen=True, kw_only=True):
 
     def select(self, place: str | None = None, role: str | None = None) -> list[Node]:
         return [node for node in self.nodes if place in (None, node.place) and role in (None, node.role)]
+
+    @property
+    def stores_can_replicate(self) -> bool:
+        return self.options.replication != "journal"
+
+    def ring_of(self, site: str) -> list[Node]:
+        """The Cassandra cluster that this site's nodes belong to."""
+        return self.select(None if self.stores_can_replicate else site, "content")
 
     def shard(self, site: str, shard: int) -> list[Node]:
         """The database nodes of one shard. Without Patroni, the first is the primary."""

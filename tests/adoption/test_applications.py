@@ -307,9 +307,8 @@ async def test_the_manual_and_check_each_name_every_right(app):
         async def fixes(role):
             async with connection.transaction():
                 await connection.execute(f"SET LOCAL ROLE {role}")
-                return [
-                    row[1].partition(" run ")[2].removesuffix(".") for row in await connection.fetch(script("rights"))
-                ]
+                lacking = await connection.fetch(script("rights"), True)
+                return [row[1].partition(" run ")[2].removesuffix(".") for row in lacking]
 
         await connection.execute(manual.replace("harness", "by_manual").replace("shop", configs.DATABASE))
         await connection.execute("CREATE ROLE by_check")

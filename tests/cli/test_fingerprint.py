@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from siteswitch.config import Secret
+from siteswitch.config import Replication, Secret
 from siteswitch.config.fingerprint import shared_settings
 from siteswitch.config.settings import Gateway
 from siteswitch_lab.simulation.layout import Layout
@@ -13,6 +13,7 @@ CHANGES = {
     "acknowledge_early": lambda early: not early,
     "detection_seconds": lambda seconds: seconds + 0.1,
     "private_network": lambda private: not private,
+    "replication": lambda _: Replication(rows="journal"),
     "gateway": lambda _: Gateway(caches={"east": Secret("env:REDIS")}),
 }
 

@@ -34,6 +34,12 @@ def test_the_drill_passes_with_its_pages_carried(siteswitch, tmp_path, name):
 
 
 @pytest.mark.long
+@pytest.mark.parametrize("name", [drill.name for drill in DRILLS if drill.name != "famished-content"])
+def test_the_drill_passes_when_the_journal_replicates(judged, name):
+    judged("drill", name, "--replication", "journal")
+
+
+@pytest.mark.long
 def test_the_auditors_catch_up_beside_writes_on_an_eighth_of_a_core(siteswitch, tmp_path):
     _, result = siteswitch("drill", "famished-content", "--runs", str(tmp_path))
     left = {promise["name"] for promise in result["promises"] if promise["verdict"] in ("fail", "inconclusive")}

@@ -37,6 +37,13 @@ def test_they_hold_when_a_disaster_meets_a_burst_of_resends(seed):
     assert not outcome.offences, outcome.offences[0]
 
 
+@pytest.mark.parametrize("seed", range(500, 516))
+def test_they_hold_when_the_journal_replicates(seed):
+    """Add `--replication journal`, or `mixed` from 512 on, with `--carry some` unless four divides the seed."""
+    [outcome] = run_seeds([seed], carry_bytes=seed % 4 and MIXED, replication="journal" if seed < 512 else "mixed")
+    assert not outcome.offences, outcome.offences[0]
+
+
 def test_a_seed_replays_exactly_whatever_the_hash_seed():
     command = [sys.executable, "-m", "siteswitch_lab.simulation", "--seeds", "0:4", "--trace"]
     runs = [

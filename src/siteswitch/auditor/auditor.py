@@ -91,7 +91,9 @@ def _of_cell(site: Site, cell: Cell, publisher: upkeep.Publisher, scrubber: Scru
     return [
         _Duty(f"removing old revisions in {shard}", partial(upkeep.retire, site, cell.index), 0.5),
         _Duty(f"watching the database of {shard}", partial(publisher.watch, cell), 0.1),
-        _Duty(f"keeping up the replication of {shard}", partial(upkeep.replicate, site, cell.index), 2),
+        _Duty(f"keeping up the replication of {shard}", partial(upkeep.replicate, site, cell.index), 2)
+        if site.config.replication.is_by_store("rows")
+        else _Duty(f"unsubscribing {shard}", partial(upkeep.end_replication, site, cell.index), 2, while_fenced=True),
         _Duty(f"installing the schema of {shard}", partial(upkeep.install_shard, site, cell), 2, while_fenced=True),
         _Duty(f"fencing {shard}", partial(upkeep.close_fence, site, cell), 0.5, while_fenced=True),
         *(

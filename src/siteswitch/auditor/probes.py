@@ -128,7 +128,9 @@ class Prober:
         if part.store == "cache":
             problems = self._stores.caches[part.indexes[0]].problems
         else:
-            problems = cell.rows.problems if part.store == "rows" else cell.bodies[part.store].problems
+            store = cell.rows if part.store == "rows" else cell.bodies[part.store]
+            by_store = self._site.config.replication.is_by_store(part.store)
+            problems = (not by_store and getattr(store, "problems_without_replication", None)) or store.problems
         try:
             async with asyncio.timeout(LONGEST_S):
                 # Connecting can outlast a cache's short timeout, so its problem must show twice.

@@ -213,6 +213,23 @@ class Retention(Section, frozen=True):
     """The most that a keeper holds of puts' data, as while a site is away. New puts then go bare."""
 
 
+class Replication(Section, frozen=True):
+    """What brings each store's data to the other site. Files always go as with `journal`.
+
+    With `store`, that is the store's own replication, and the auditors add what it has missed. With `journal`, they
+    take each carried put from its parcel, and copy each bare one. So a put crosses the link once and not three times,
+    PostgreSQL needs no subscription, and each site can have a Cassandra of its own. It is not the default because the
+    standby then gets nothing while its auditors are down, and a deployment that has one Cassandra would have to split
+    it. Turn it on for a narrow link, or stores that cannot replicate. See journal/journal-or-replication.md.
+    """
+
+    rows: Literal["store", "journal"] = "store"
+    content: Literal["store", "journal"] = "store"
+
+    def is_by_store(self, store: str) -> bool:
+        return {"rows": self.rows, "content": self.content}.get(store) == "store"
+
+
 class Bucket(Section, frozen=True):
     site: str
     """Where it is. It is reached with the endpoints and keys of that site's `blobs`."""
@@ -265,6 +282,7 @@ class Config(Section, frozen=True, dict=True):
     """How long the scribe in office may be silent before a spare replaces it."""
     private_network: bool = False
     """The operator's word that nobody else can see the traffic to the stores, so that they need no TLS."""
+    replication: Replication = Replication()
     retention: Retention = Retention()
     adopt: Adopt = field(default_factory=Adopt)
     gateway: Gateway = field(default_factory=Gateway)

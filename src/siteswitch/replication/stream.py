@@ -6,11 +6,12 @@ after a silence one write is copied, as a probe. Only if that comes and the stre
 
 import math
 
+from siteswitch.config import Replication
 from siteswitch.protocol.messages.transfers import Copied
 from siteswitch.runtime import clock
 
-OVERDUE_S = {"rows": 5.0, "content": 2.5, "blobs": -math.inf}
-"""Cassandra drops a write that has not arrived in 2 s, and sends it much later as a hint. Blobs have no stream."""
+OVERDUE_S = {"rows": 5.0, "content": 2.5}
+"""Cassandra drops a write that has not arrived in 2 s, and sends it much later as a hint."""
 _PATIENCE_S = 0.3
 _HEAD_START_S = 0.1
 """Even a stream that seems broken gets this, or it could never show that it has been mended."""
@@ -21,8 +22,9 @@ _REORDERING_S = 1.0
 class Stream:
     """Writes are known by when they were made."""
 
-    def __init__(self, store: Copied) -> None:
-        self._overdue_s = OVERDUE_S[store]
+    def __init__(self, store: Copied, replication: Replication) -> None:
+        self._overdue_s = OVERDUE_S[store] if replication.is_by_store(store) else -math.inf
+        """Where a store has no stream, every write is overdue from the start."""
         self._newest_brought = self._heard_at = -math.inf
         self._reachable_since = math.inf
         """The first reply to a copy since the stream last brought anything."""

@@ -76,10 +76,10 @@ async def work(folder: Folder, number: int) -> None:
             batch = [kind.make(i) for i in numbers]
             await together(each(batch, partial(put, target), at_once) for target in targets)
 
-    # Cassandra is one cluster, so a single write that both sites confirm does half the work of one at each.
+    # Where Cassandra is one cluster, a single write that both sites confirm does half the work of one at each.
     content = config.load(folder.config).places[SITES[number % 2]].content
     everywhere = None
-    if content:
+    if content and plan.stores_can_replicate:
         everywhere = CassandraBodies(replace(content, hosts=few_of(content.hosts, number // 2)), "EACH_QUORUM")
     async with both_sites(folder) as sites:
         await asyncio.gather(*(put_kind(sites, kind) for kind in _kinds(plan)))

@@ -168,7 +168,7 @@ class Patroni(Database):
                 "remove_data_directory_on_rewind_failure": True,
                 "remove_data_directory_on_diverged_timelines": True,
                 "parameters": {
-                    "sync_replication_slots": "on",
+                    "sync_replication_slots": "on" if self.plan.stores_can_replicate else "off",
                     # The other site gets no row that a takeover here could lose. It is set for each node, because
                     # each names the other.
                     "synchronized_standby_slots": ",".join(slot_of(n) for n in self.members if n != self.node),

@@ -3,6 +3,7 @@ from collections import Counter
 
 import click
 
+from siteswitch_lab.plan import WAYS, Way
 from siteswitch_lab.simulation.layout import ALL, MIXED
 from siteswitch_lab.simulation.paths import declared
 from siteswitch_lab.simulation.run import run_bursts, run_seeds
@@ -22,10 +23,19 @@ def _seeds(text: str) -> range:
 @click.option("--paths", is_flag=True, help="End with how often each path was reached, and by how many seeds.")
 @click.option("--lose-data", is_flag=True, help="Have stores lose data in every seed, not only in one of five.")
 @click.option("--carry", type=click.Choice(list(_CARRY)), default="none", help="Which puts ride in the journal.")
+@click.option("--replication", type=click.Choice(list(WAYS)), default="stores", help="As in the lab.")
 @click.option("--repair", is_flag=True, help="Repair at once in every seed, not only in half of those from 200 on.")
 @click.option("--bursts", is_flag=True, help="In place of the storm, end bursts of resends with disasters.")
 def main(
-    seeds: range, jobs: int, trace: int, paths: bool, lose_data: bool, carry: str, repair: bool, bursts: bool
+    seeds: range,
+    jobs: int,
+    trace: int,
+    paths: bool,
+    lose_data: bool,
+    carry: str,
+    repair: bool,
+    bursts: bool,
+    replication: Way,
 ) -> None:
     """Run the harness under simulated faults, and exit 1 if a promise was broken."""
     started, simulated_seconds, failed = time.monotonic(), 0.0, 0
@@ -33,9 +43,9 @@ def main(
     runs: Counter[str] = Counter()
     jobs = 1 if trace else jobs
     if bursts:
-        outcomes = run_bursts(seeds, jobs, trace, _CARRY[carry])
+        outcomes = run_bursts(seeds, jobs, trace, _CARRY[carry], replication)
     else:
-        outcomes = run_seeds(seeds, jobs, trace, lose_data, _CARRY[carry], repair)
+        outcomes = run_seeds(seeds, jobs, trace, lose_data, _CARRY[carry], repair, replication)
     for outcome in outcomes:
         times += outcome.reached
         runs.update(outcome.reached.keys())

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Self
 
 from siteswitch.config import Config, Kind, Node, Place, Retention, RowsConfig, Secret, Tls
+from siteswitch_lab.plan import WAYS, Way
 
 SITES = ("east", "west")
 MIXED, ALL = 1_000, 256 << 10
@@ -35,6 +36,7 @@ class Layout:
     relays: int = 0
     acknowledge_early: bool = True
     carry_bytes: int = 0
+    replication: Way = "stores"
 
     @property
     def caches_by_shard(self) -> bool:
@@ -84,5 +86,6 @@ class Layout:
             slices=self.slices,
             carry_bytes=self.carry_bytes,
             acknowledge_early=self.acknowledge_early,
+            replication=WAYS[self.replication],
             retention=Retention(revisions=self.revisions, journal_records=self.journal_records),
         )

@@ -19,6 +19,7 @@ from siteswitch.protocol.journal import LANES
 from siteswitch.protocol.operations import Rejoin
 from siteswitch.protocol.versions import ORIGIN
 from siteswitch.runtime import clock
+from siteswitch_lab.plan import Way
 from siteswitch_lab.simulation import bursts, paths
 from siteswitch_lab.simulation.application import run_application
 from siteswitch_lab.simulation.clients import Clients
@@ -89,23 +90,31 @@ def run_seeds(
     lose_data: bool = False,
     carry_bytes: int = 0,
     repair: bool = False,
+    replication: Way = "stores",
 ) -> Iterator[Outcome]:
     """Each seed draws its layout and its storm. The outcomes come in the order of the seeds."""
+    script = partial(storm, lose_data=lose_data, repair=repair)
     with multiprocessing.get_context("fork").Pool(jobs, maxtasksperchild=1) as pool:
-        yield from pool.imap(
-            partial(_run, None, partial(storm, lose_data=lose_data, repair=repair), verbosity, carry_bytes=carry_bytes),
-            seeds,
-        )
+        yield from pool.imap(partial(_run_storm, script, verbosity, carry_bytes, replication), seeds)
 
 
-def run_bursts(seeds: Iterable[int], jobs: int = 1, verbosity: int = 0, carry_bytes: int = 0) -> Iterator[Outcome]:
+def _run_storm(script: Script, verbosity: int, carry_bytes: int, replication: Way, seed: int) -> Outcome:
+    layout = replace(Layout.draw(random.Random(f"{seed} layout")), carry_bytes=carry_bytes, replication=replication)
+    if carry_bytes:
+        layout = replace(layout, acknowledge_early=not 40 <= seed % 100 < 60)
+    return _run(layout, script, verbosity, seed)
+
+
+def run_bursts(
+    seeds: Iterable[int], jobs: int = 1, verbosity: int = 0, carry_bytes: int = 0, replication: Way = "stores"
+) -> Iterator[Outcome]:
     """As `run_seeds`, with the storm of `bursts.py`."""
     with multiprocessing.get_context("fork").Pool(jobs, maxtasksperchild=1) as pool:
-        yield from pool.imap(partial(_run_bursts, verbosity, carry_bytes), seeds)
+        yield from pool.imap(partial(_run_bursts, verbosity, carry_bytes, replication), seeds)
 
 
-def _run_bursts(verbosity: int, carry_bytes: int, seed: int) -> Outcome:
-    return _run(bursts.draw_layout(seed, carry_bytes), bursts.storm, verbosity, seed)
+def _run_bursts(verbosity: int, carry_bytes: int, replication: Way, seed: int) -> Outcome:
+    return _run(replace(bursts.draw_layout(seed, carry_bytes), replication=replication), bursts.storm, verbosity, seed)
 
 
 def run_script(script: Script, layout: Layout, verbosity: int = 1) -> Outcome:
@@ -114,10 +123,7 @@ def run_script(script: Script, layout: Layout, verbosity: int = 1) -> Outcome:
         return pool.submit(_run, layout, script, verbosity, 0).result()
 
 
-def _run(layout: Layout | None, script: Script, verbosity: int, seed: int, carry_bytes: int = 0) -> Outcome:
-    if carry_bytes:
-        layout = replace(Layout.draw(random.Random(f"{seed} layout")), carry_bytes=carry_bytes)
-        layout = replace(layout, acknowledge_early=not 40 <= seed % 100 < 60)
+def _run(layout: Layout | None, script: Script, verbosity: int, seed: int) -> Outcome:
     loop = VirtualLoop()
     events = Events(loop, verbosity)
     paths.count_endings(events)

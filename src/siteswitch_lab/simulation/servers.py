@@ -55,6 +55,8 @@ class Remote:
     """Nor does a listing give more than names."""
     favour = None
     """Nor has any connections to spare."""
+    problems_without_replication = None
+    """Nor any settings."""
     get_and_tickets = None
     """Faults can come between the two calls."""
 

@@ -320,6 +320,9 @@ class CassandraBodies:
     async def problems(self) -> list[Problem]:
         return await cassandra_checks.problems(self._config, [host.execute for host in self._hosts])
 
+    async def problems_without_replication(self) -> list[Problem]:
+        return await cassandra_checks.problems(self._config, [host.execute for host in self._hosts], replicates=False)
+
     async def try_write(self, name: str) -> None:
         """A removal takes the same path as a write, to the same quorum, and leaves nothing for a scan to find."""
         await self._expect_lasting_writes()

@@ -39,7 +39,7 @@ def has_neighbours(replication: Mapping[str, str]) -> bool:
     return any(copies != "1" for datacenter, copies in replication.items() if datacenter != "class")
 
 
-async def problems(config: ContentConfig, hosts: Sequence[Execute]) -> list[Problem]:
+async def problems(config: ContentConfig, hosts: Sequence[Execute], *, replicates: bool = True) -> list[Problem]:
     """`hosts` are in the order of the configuration's."""
     where = f"keyspace {config.keyspace} in {config.datacenter}"
     looks = await asyncio.gather(*map(_look_at, config.hosts, hosts))
@@ -49,7 +49,7 @@ async def problems(config: ContentConfig, hosts: Sequence[Execute]) -> list[Prob
         found += _clocks(where, nodes, others_are_down=bool(found))
         found += _commit_logs(where, [node.settings for node in nodes], config.user)
         try:
-            found += await _schema(where, config, hosts[looks.index(nodes[0])])
+            found += await _schema(where, config, hosts[looks.index(nodes[0])], replicates)
         except _FAILURES as error:
             found.append(Problem(where, f"The keyspace could not be checked: {error}", _START_THEM))
     return found
@@ -106,14 +106,19 @@ def _commit_logs(where: str, settings: list[dict[str, str] | None], user: str) -
         yield Problem(where, problem, f"Run `GRANT SELECT ON system_views.settings TO {user}`.")
 
 
-async def _schema(where: str, config: ContentConfig, execute: Execute) -> list[Problem]:
+async def _schema(where: str, config: ContentConfig, execute: Execute, replicates: bool) -> list[Problem]:
     keyspace, found = config.keyspace, []
     query = "SELECT keyspace_name, replication, durable_writes FROM system_schema.keyspaces WHERE keyspace_name IN ?"
     keyspaces = {name: rest for name, *rest in await execute(query, [[keyspace, "system_auth"]])}
     replication, durable = keyspaces.get(keyspace, ({}, False))
     if not (config.datacenter in replication and durable):
-        fix = "Create it with NetworkTopologyStrategy, replicas in both sites, and durable writes."
+        sites = "both sites" if replicates else "this site"
+        fix = f"Create it with NetworkTopologyStrategy, replicas in {sites}, and durable writes."
         found.append(Problem(where, "The keyspace has no durable replicas in this datacenter.", fix))
+    elif not replicates and (others := sorted(replication.keys() - {"class", config.datacenter})):
+        problem = f"The keyspace has replicas in {others[0]} too, so each copy from the journal is sent there as well."
+        fix = 'If that is the other site, set `replication.content = "store"`, or give each site its own keyspace.'
+        found.append(Problem(where, problem, fix))
     query = (
         "SELECT table_name, gc_grace_seconds, default_time_to_live FROM system_schema.tables WHERE keyspace_name = ?"
     )

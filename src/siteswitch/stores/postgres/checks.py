@@ -11,15 +11,19 @@ _ANSWER_S = 3.0
 _LEFT_OPEN_S = 900.0
 _PUBLISHES = """SELECT EXISTS (SELECT FROM pg_publication p JOIN pg_publication_rel r ON r.prpubid = p.oid
                                WHERE pubname = 'siteswitch' AND pubinsert AND prrelid = to_regclass('revisions'))"""
+_LEFT_OVER = """SELECT EXISTS (SELECT FROM slots) OR EXISTS (
+                    SELECT FROM pg_subscription s JOIN pg_database d ON d.oid = s.subdbid
+                    WHERE s.subname = 'siteswitch' AND d.datname = current_database())"""
 _GRANT_FOR_TRIGGERS = """SELECT format('ALTER ROLE %I SUPERUSER', current_user)
                          FROM pg_roles WHERE rolname = current_user AND NOT rolsuper
                          AND NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'siteswitch_dropped')"""
 _WAITING = " If Patroni holds it back for want of its peer, see the manual's stores.md, under Patroni."
 
 
-async def problems(primary: Database, replica_urls: list[str]) -> list[Problem]:
+async def problems(primary: Database, replica_urls: list[str], *, replicates: bool = True) -> list[Problem]:
     urls = list(dict.fromkeys([*primary.urls, *replica_urls]))
-    settings, nodes = await asyncio.gather(_settings(primary), together(_new_connection(primary, url) for url in urls))
+    connections = together(_new_connection(primary, url) for url in urls)
+    settings, nodes = await asyncio.gather(_settings(primary, replicates), connections)
     # A primary that takes no new connection fails every process that starts, and every pool that grows.
     return settings + [
         Problem(
@@ -33,13 +37,18 @@ async def problems(primary: Database, replica_urls: list[str]) -> list[Problem]:
     ]
 
 
-async def _settings(primary: Database) -> list[Problem]:
+async def _settings(primary: Database, replicates: bool) -> list[Problem]:
     try:
-        found = [Problem(primary.name, *row) for row in await primary.fetch(script("problems"), len(primary.urls) > 1)]
-        found += [Problem(primary.name, *row) for row in await primary.fetch(script("rights"))]
+        wrong = await primary.fetch(script("problems"), len(primary.urls) > 1, replicates)
+        found = [Problem(primary.name, *row) for row in (*wrong, *await primary.fetch(script("rights"), replicates))]
         if await primary.value("SELECT to_regclass('subscription') IS NULL"):
             fix = "Start this site's auditors, which create them."
             found.append(Problem(primary.name, "The harness's tables are missing.", fix))
+        elif not replicates:
+            if await primary.value(_LEFT_OVER):
+                problem = "A subscription or a slot is left, though rows go by the journal. A slot can fill the disk."
+                fix = "Restart both sites' auditors with this configuration, and they drop it. Their log says if not."
+                found.append(Problem(primary.name, problem, fix))
         elif not await primary.value(_PUBLISHES):
             fix = "Start this site's auditors, which make it again once no pg_restore is connected."
             found.append(Problem(primary.name, "The publication siteswitch is gone, or sends no rows.", fix))
