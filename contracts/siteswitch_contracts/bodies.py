@@ -3,13 +3,16 @@
 import asyncio
 import random
 import uuid
+from collections import Counter
 
 import pytest
 
 from siteswitch.payload import CHUNK_BYTES, Payload
+from siteswitch.protocol.keys import key_hash
 from siteswitch.protocol.versions import pack
 from siteswitch.stores.base import NEAREST_BYTES
 from siteswitch.stores.stamps import stamp_in
+from siteswitch.stores.tokens import NAME_BYTES, name_token, stamped_token
 
 AWKWARD_NAMES = ["x", "x/y", "/", ".", "..", "a b+c%2F?#=41", "\0\n'\"", "é" * 127, "\0" * 255, "X"]
 
@@ -82,25 +85,26 @@ async def test_a_scan_resumes_behind_any_page(bodies, kind):
     rest = [found async for _, page in bodies.scan(pages[0][0]) for found in page if found[0][0] == kind]
     assert len(pages) > 1
     assert sorted(pages[0][1] + rest) == sorted(((kind, str(number)), 1) for number in range(1100))
-    if hasattr(bodies, "list_stamps"):
+    if hasattr(bodies, "list_tokens"):
         listed = []
 
         async def take(page):
             listed.extend(page)
 
-        await bodies.list_stamps(take)
-        assert sorted(found for found in listed if found[0][0] == kind) == sorted(pages[0][1] + rest)
+        await bodies.list_tokens(take)
+        names = Counter(token[:NAME_BYTES] for token in listed)
+        assert {names[name_token(*object_)] for object_ in pages[0][1] + rest} == {1}
 
 
 async def test_a_listing_gives_the_stamp_that_a_write_or_a_read_saw(bodies, kind):
-    if not hasattr(bodies, "list_stamps"):
+    if not hasattr(bodies, "list_tokens"):
         pytest.skip("its listings give only names")
     stamps = []
     for data in (b"one", b"two", bytes(9 << 20)):
-        object_, payload, listed = ((kind, "stamped"), 1), Payload(data), {}
+        object_, payload, listed = ((kind, "stamped"), 1), Payload(data), []
 
         async def take(page, listed=listed):
-            listed.update(page)
+            listed.extend(page)
 
         bodies.sightings.take()
         await bodies.put(object_, payload, replace=True)
@@ -108,9 +112,11 @@ async def test_a_listing_gives_the_stamp_that_a_write_or_a_read_saw(bodies, kind
         for read in (bodies.get(object_), bodies.digests([object_])):
             await read
             records.append(bodies.sightings.take())
-        await bodies.list_stamps(take)
-        assert [(len(data), stamp_in(record[object_], payload.digest)) for record in records] == [listed[object_]] * 3
-        stamps.append(listed[object_][1])
+        await bodies.list_tokens(take)
+        [token] = [token for token in listed if token.startswith(name_token(*object_))]
+        seen = [stamp_in(record[object_], payload.digest) for record in records]
+        assert [stamped_token(key_hash(object_[0]), 1, len(data), stamp) for stamp in seen] == [token] * 3
+        stamps.append(seen[0])
     assert len(set(stamps)) == 3
 
 

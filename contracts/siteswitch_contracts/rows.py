@@ -560,7 +560,9 @@ async def test_outlines_go_through_the_heads_a_page_at_a_time_and_have_their_bod
     await rows.set_stamps({v(1): BODY.digest[:8] + b"stamp", v(2): b"of other bytes"})
     outlines = [(a, v(1), BODY.size, b"stamp"), (b, v(2), BODY.size, None), (c, v(3), BODY.size, b"")]
     assert await rows.outlines(None, 4, "content") == (d, outlines)
-    assert await rows.outlines(None, 9, "links") == (e, outlines[1:2])
+    assert await rows.linking(None, 9) == (e, [(await rows.heads([b]))[1][b]])
+    assert await rows.linking(b, 2) == (d, [])
+    assert await rows.linking(e, 2) == (None, [])
     assert await rows.outlines(a, 2, "blobs") == (c, [])
     assert await rows.outlines(c, 2, "blobs") == (e, [(e, v(5), 7, b"")])
     assert await rows.outlines(keys[-1], 2, "blobs") == (None, [])

@@ -6,19 +6,13 @@ from bisect import bisect_right
 
 import pytest
 
-from siteswitch.scrub.compare import (
-    HASH_BYTES,
-    RANGES,
-    TRAIT_BYTES,
-    Inventory,
-    Sampler,
-    Tally,
-    hash_of,
-    period_s,
-    traits,
-)
-from siteswitch.stores.object_names import name_of
+from siteswitch.protocol.keys import key_hash
+from siteswitch.runtime import clock
+from siteswitch.scrub.compare import RANGES, Inventory, Sampler, Tally, expected, period_s
+from siteswitch.stores.object_names import hashed_object_of, name_of
 from siteswitch.stores.s3 import listing as s3_listing
+from siteswitch.stores.s3.skimming import skim
+from siteswitch.stores.tokens import NAME_BYTES, STAMPED_BYTES, name_token, stamped_token
 
 
 def outlines_of(names, size=1):
@@ -33,9 +27,9 @@ def test_the_rounds_of_a_listing_in_any_order_name_exactly_what_is_missing_withi
     while low < RANGES:
         tally = Tally(low, most)
         for key, version, *_ in stored:
-            tally.add(version % 2, hash_of(key, version))
+            tally.add(version % 2, [name_token(key, version)])
         (high, even), (_, odd) = tally.of(0), tally.of(1)
-        assert sum(map(len, even + odd)) <= most * HASH_BYTES
+        assert sum(map(len, even + odd)) <= most * NAME_BYTES
         inventory = Inventory(low, high)
         for packed in even + odd:
             inventory.add(packed)
@@ -45,15 +39,57 @@ def test_the_rounds_of_a_listing_in_any_order_name_exactly_what_is_missing_withi
 
 
 def test_a_listing_with_stamps_takes_one_entry_a_body_and_tells_a_changed_one_from_a_missing_one():
-    key, width = ("media", "Logo"), HASH_BYTES + TRAIT_BYTES
+    key, width = ("media", "Logo"), STAMPED_BYTES
     tally = Tally(0, 1, width)
-    tally.add(0, hash_of(key, 1) + traits(9, b"stamp"))
+    tally.add(0, [stamped_token(key_hash(key), 1, 9, b"stamp")])
     high, [packed] = tally.of(0)
     assert high == RANGES
     (inventory := Inventory(0, high, width)).add(packed)
     same, absent = [(key, 1, 9, b"stamp"), (key, 1, 9, b"")], [(key, 2, 9, b"stamp")]
     changed = [(key, 1, 9, b"other"), (key, 1, 9, None), (key, 1, 8, b"stamp"), (key, 1, 9 + (1 << 24), b"")]
     assert inventory.sort(same + changed + absent) == (same, changed, absent)
+    assert inventory.has_all(expected(same, stamped=True)) == (2, 1)
+    for other in [*changed, *absent, (("media", "Logp"), 1, 9, b"stamp")]:
+        packed = expected([*same, other], stamped=True)
+        assert packed is None or inventory.has_all(packed) is None
+
+
+@pytest.mark.parametrize("kind", ["media", "a/b"])
+@pytest.mark.parametrize("name", ["Logo", "a/b_c", "=", "É (1).png ", "a\0b\r\n", "x" * 200, "é" * 127])
+def test_a_stored_name_gives_its_own_keys_hash_and_no_other_spelling_does(kind, name):
+    stored = name_of(((kind, name), version := 3 << 43 | 77))
+    assert hashed_object_of(stored) == (key_hash((kind, name)), version)
+    for other in (stored.replace("a", "=61", 1), stored.replace(".3", ".03"), stored + "/"):
+        assert other == stored or hashed_object_of(other) is None
+
+
+def page_of(*keys, encoding="<EncodingType>url</EncodingType>", etag="&quot;ab-2&quot;"):
+    entry = "<Contents><Key>{}</Key><LastModified>2027</LastModified><ETag>{}</ETag><Size>7</Size></Contents>"
+    return f"<ListBucketResult>{encoding}{''.join(entry.format(key, etag) for key in keys)}</ListBucketResult>".encode()
+
+
+def test_a_page_is_skimmed_only_if_every_entry_is_understood():
+    assert skim(page_of("v1%2Fa%3D2E.1-2", "v1/b")) == {"v1/a=2E.1-2": (7, "ab-2"), "v1/b": (7, "ab-2")}
+    for odd in ("a+b", "a%20b", "a&amp;b", "a%252Fb", "é"):
+        assert skim(page_of("v1/a", odd)) is None
+    assert skim(page_of("a%2Fb", encoding="")) is None
+    assert skim(page_of("a", etag="W/x")) is None
+    assert skim(page_of("a", "b")[:-30]) is None
+
+
+@pytest.mark.parametrize(("page_s", "least", "most"), [(lambda _: 10, 20, 24), (lambda width: 10 * width, 3, 10)])
+async def test_a_listing_widens_again_on_a_cold_disk_but_not_when_its_own_requests_queue(
+    monkeypatch, page_s, least, most
+):
+    width, now = s3_listing._Width(), [0.0]
+    monkeypatch.setattr(clock, "now", lambda: now[0])
+
+    async def page(seconds):
+        now[0] += seconds
+
+    for number in range(800):
+        await width.timed(page(1 if number < 100 else page_s(width.limit)))
+    assert least <= width.limit <= most
 
 
 def test_a_sample_is_bounded_in_count_and_bytes_and_differs_between_passes():

@@ -5,11 +5,12 @@ from functools import partial
 
 import pytest
 
+from siteswitch.payload import Payload
 from siteswitch.protocol.cases import DAMAGE
 from siteswitch.protocol.keys import key_hash
 from siteswitch.protocol.messages.scrubbing import Suspect
 from siteswitch.protocol.operations import Audit, Failover, Reconcile, Rejoin, Switch
-from siteswitch.scrub import listing, pace, scrubber
+from siteswitch.scrub import listing, pace, scrubber, walk
 from siteswitch.scrub.scrubber import Scrubber
 from siteswitch.stores.base import StoreError
 from siteswitch.stores.cassandra.timestamps import PLAIN, removal_above
@@ -251,8 +252,39 @@ def test_any_five_are_found_at_once_after_a_move(monkeypatch, store, move, shard
 
 def test_a_listing_too_large_for_memory_takes_several_rounds(monkeypatch):
     monkeypatch.setattr(Scrubber, "read_slowly", no_walk)
-    monkeypatch.setattr(listing, "_MOST_HASHES", 150)
+    monkeypatch.setattr(listing, "_MOST_TOKENS", 150)
     assert offences(lose_a_few_of_many, Layout(shards=2, auditors=2), store="blobs", move=Failover) == []
+
+
+async def lose_some_under_a_slow_listing(world, clients, faults, operator, spoiled):
+    faults.loses_data = True
+    objects, west = await written(clients, many("blobs", 300)), world.storage.sites["west"].bodies["blobs"]
+    west.lose(lost := [] if spoiled else [objects[0], objects[139], objects[140], objects[-1]])
+    west.lose(objects[:200] if spoiled else [])
+    west.objects |= dict.fromkeys(objects[:200] if spoiled else [], Payload(b"other bytes"))
+    calls = []
+
+    async def slowly(label):
+        calls.append(label)
+        await asyncio.sleep(0.5 if label == "bodies.scan" else 0)
+
+    with faults.stopped("east"):
+        world.storage.weather.hold = slowly
+        failover = await operator.order(Failover("west"))
+        assert await is_verified(world, failover, within_s=15)
+        world.storage.weather.hold = None
+        assert lines(world, "west", failover.id).keys() == {key for key, _ in lost or objects[:200]}
+    last_listed = max(at for at, label in enumerate(calls) if label == "bodies.scan")
+    assert spoiled or calls[last_listed:].count("rows.outlines") < calls[:last_listed].count("rows.outlines")
+    assert (await operator.order(Rejoin("east"))).outcome == "done"
+
+
+@pytest.mark.parametrize("spoiled", [False, True])
+def test_rows_that_are_read_beside_a_listing_hide_no_loss_and_no_failed_sample(monkeypatch, spoiled):
+    monkeypatch.setattr(Scrubber, "read_slowly", no_walk)
+    monkeypatch.setattr(walk, "_PAGE", 20)
+    monkeypatch.setattr(walk, "_MOST_PASSED_OVER", 20)
+    assert offences(lose_some_under_a_slow_listing, spoiled=spoiled) == []
 
 
 async def count_what_is_listed(world, clients, faults, operator):

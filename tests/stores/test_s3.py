@@ -20,6 +20,7 @@ from siteswitch.stores.base import Busy, Unreadable
 from siteswitch.stores.s3 import bodies as s3
 from siteswitch.stores.s3 import listing as s3_listing
 from siteswitch.stores.s3.bodies import S3Bodies
+from siteswitch.stores.tokens import NAME_BYTES, name_token
 from siteswitch_lab.http import put_to_s3
 
 
@@ -73,7 +74,13 @@ async def test_no_foreign_name_stops_a_scan_or_hides_an_object_of_ours(make_lab,
     lab = await asyncio.to_thread(make_lab, stores_only=True, content=False)  # Such names cannot be removed again.
     config = lab.config().places["east"].blobs
     store, object_ = S3Bodies(config), ((kind, "a"), 1)
+    stamped = []
+
+    async def take(page):
+        stamped.extend(page)
+
     await store._exact.write("v1/", Payload(), {})
+    await store.list_tokens(take)
     scan = store.scan()
     assert [await anext(scan, None) for _ in range(2)] == [("v1/", ["v1/"]), None]
     await store._exact.delete("v1/")
@@ -86,13 +93,8 @@ async def test_no_foreign_name_stops_a_scan_or_hides_an_object_of_ours(make_lab,
         found = [item async for _, page in store.scan() for item in page]
         assert found.count(object_) == 1
         assert sorted(item for item in found if isinstance(item, str)) == sorted(names[:count])
-    stamped = {}
-
-    async def take(page):
-        stamped.update(page)
-
-    await store.list_stamps(take)
-    assert list(stamped) == [object_]
+    await store.list_tokens(take)
+    assert [token[:NAME_BYTES] for token in stamped] == [name_token(*object_)]
     await store.close()
 
 

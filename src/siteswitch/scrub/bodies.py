@@ -7,6 +7,7 @@ nothing.
 
 import asyncio
 import logging
+from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
 
@@ -16,9 +17,9 @@ from siteswitch.protocol.naming import shard_name
 from siteswitch.runtime.batcher import batches
 from siteswitch.runtime.retry import Headway
 from siteswitch.runtime.tasks import each_streamed, together
-from siteswitch.scrub.compare import RANGES, Sampler
+from siteswitch.scrub.compare import RANGES, Sampler, expected
 from siteswitch.scrub.listing import has_stamps, take_inventory
-from siteswitch.scrub.pace import Pace
+from siteswitch.scrub.pace import Pace, give_way
 from siteswitch.scrub.walk import Job, Walk, cursor_of, heads_of, key_of, outlined, pages
 from siteswitch.site.wholeness import flaws_of_each
 from siteswitch.stores.base import Outline, StoreError
@@ -27,7 +28,8 @@ log = logging.getLogger(__name__)
 _READING = "reading "
 """Begins the cursor of a comparison whose sample has failed."""
 _READ_PAGE = 500
-_PAGES_AT_ONCE = 3
+_PAGES_AT_ONCE, _FORESEEN_AT_ONCE = 3, 6
+_MOST_FORESEEN_BYTES = 256 << 20
 
 
 @dataclass
@@ -90,43 +92,129 @@ async def unlisted(job: Job, store: BodyStore) -> AsyncIterator[list[Head]]:
         low = inventory.high
 
 
-async def compare_names(job: Job, store: BodyStore, cursor: str, on_damage: OnDamage) -> Walk:
-    """It can resume only between the rounds of a listing, or once it is reading everything."""
-    sampler, headway = Sampler(job.listed_after), Headway()
+@dataclass
+class _Foreseen:
+    """A page of rows that was read while the store was being listed."""
 
-    async def check(*groups: list[Outline]) -> bool:
+    after: Key | None
+    last: Key
+    expected: bytes | None
+    sample: list[Outline]
+    unsound: list[Outline] = field(default_factory=list)
+    """Those of its sample that failed."""
+
+
+class _Round:
+    """Compares one range of tokens. A hurried one reads the rows and their sample beside the listing. That only ever
+    clears a page: one with any difference is read again once the listing has ended, and is judged like any other."""
+
+    def __init__(self, job: Job, store: BodyStore, on_damage: OnDamage) -> None:
+        self._job, self._store, self._on_damage = job, store, on_damage
+        self._stamped, self._sampler, self._headway = has_stamps(job.cell, store), Sampler(job.listed_after), Headway()
+        self._at_once = _PAGES_AT_ONCE if job.busy >= _PAGES_AT_ONCE else 1
+        self.keys, self.believed = 0, True
         """Whether the listing can still be believed."""
+
+    async def run(self, low: int) -> int:
+        """Returns where its range of tokens stops."""
+        job, listed = self._job, asyncio.Event()
+        foreseen = deque[_Foreseen]()
+
+        async def list_store() -> None:
+            self._inventory = await take_inventory(job, self._store, low)
+            listed.set()
+
+        await together([list_store(), self._foresee(foreseen, listed)] if job.is_hurried else [list_store()])
+        pace = Pace(job.busy, len(job.site.stores.cells), self._at_once, job.site)
+
+        async def judge(page: tuple[list[Outline], _Foreseen | None]) -> None:
+            await asyncio.sleep(0)  # The next page is asked for first, so that the database works meanwhile.
+            await self._judge(*page)
+            await pace.rest(job.page_size)
+
+        await each_streamed(self._uncleared(foreseen), judge, self._at_once)
+        return self._inventory.high
+
+    async def _foresee(self, foreseen: deque[_Foreseen], listed: asyncio.Event) -> None:
+        """Until the listing ends, or memory would."""
+        job = self._job
+
+        async def read_rows() -> AsyncIterator[_Foreseen]:
+            size = 0
+            async for last, outlines in outlined(job, self._store, None, self._headway):
+                after = foreseen[-1].last if foreseen else None
+                page = _Foreseen(after, last, expected(outlines, stamped=self._stamped), self._sampler.pick(outlines))
+                foreseen.append(page)
+                yield page
+                if (size := size + len(page.expected or b"")) > _MOST_FORESEEN_BYTES or listed.is_set():
+                    return
+
+        async def read_sample(picked: list[Outline]) -> list[Outline]:
+            damage = await read(job, heads := await heads_of(job, picked))
+            job.compared.update(bytes=len(heads))
+            failed = {head.version for head in damage.gone + damage.unreadable}
+            return [outline for outline in picked if outline[1] in failed]
+
+        async def sample(page: _Foreseen) -> None:
+            page.unsound = await self._headway.step(read_sample, page.sample)
+            await give_way(job.site, job.busy)
+
+        await each_streamed(read_rows(), sample, _FORESEEN_AT_ONCE)
+
+    async def _uncleared(self, foreseen: deque[_Foreseen]) -> AsyncIterator[tuple[list[Outline], _Foreseen | None]]:
+        """Every page that is not cleared, as it is now, and as it was foreseen."""
+        job, reached = self._job, foreseen[-1].last if foreseen else None
+        while foreseen:
+            page = foreseen.popleft()
+            if page.expected and not page.unsound and (counts := self._inventory.has_all(page.expected)):
+                self._count(counts[0], *counts)
+                await asyncio.sleep(0)  # The auditor's other duties cannot wait for seconds.
+                continue
+            async for last, outlines in outlined(job, self._store, page.after, self._headway):
+                yield [outline for outline in outlines if outline[0] <= page.last], page
+                if last >= page.last:
+                    break
+        async for _, outlines in outlined(job, self._store, reached, self._headway):
+            yield outlines, None
+
+    async def _judge(self, outlines: list[Outline], foreseen: _Foreseen | None) -> None:
+        same, changed, absent = self._inventory.sort(outlines)
+        listed = same + changed
+        self._count(len(listed) + len(absent), len(listed), sum(one[3] != b"" for one in listed))
+        picked = self._sample_again(foreseen, same) if foreseen else self._sampler.pick(same)
+        await self._headway.step(self._check, picked, absent, changed)
+
+    def _sample_again(self, page: _Foreseen, same: list[Outline]) -> list[Outline]:
+        """Only a body that is listed as it was can show that the listing lies. Others take the place of the rest."""
+        sampled = {outline[1] for outline in page.sample}
+        failed = {outline[1] for outline in page.unsound}
+        fresh = [outline for outline in same if outline[1] not in sampled]
+        lacking = len(sampled) - (len(same) - len(fresh))
+        others = Sampler(self._job.listed_after).pick(fresh)[::-1][:lacking]  # The large ones come last.
+        return [outline for outline in same if outline[1] in failed] + others
+
+    async def _check(self, *groups: list[Outline]) -> None:
+        job, store = self._job, self._store
         listed, absent, changed = [await heads_of(job, group) for group in groups]
         damage = await examine(job, wanted := await job.unreported(absent + listed + changed))
         if unsure := set(absent).intersection(damage.unreadable):
             raise StoreError(f"the {store} store neither lists {min(h.key for h in unsure)}, nor says that it is gone")
-        await on_damage(job, damage)
+        await self._on_damage(job, damage)
         job.compared.update(bytes=len(wanted))
-        return set(listed).isdisjoint(damage.gone + damage.unreadable)
+        self.believed &= set(listed).isdisjoint(damage.gone + damage.unreadable)
 
-    async def one_round(low: int) -> tuple[int, int, bool]:
-        """Where its range of hashes stops, how many keys it had, and whether the listing can be believed."""
-        inventory, keys, believed = await take_inventory(job, store, low), 0, True
-        at_once = _PAGES_AT_ONCE if job.busy >= _PAGES_AT_ONCE else 1
-        pace = Pace(job.busy, len(job.site.stores.cells), at_once, job.site)
+    def _count(self, names: int, sizes: int, stamps: int) -> None:
+        self.keys += names
+        self._job.compared.update(name=names)
+        if self._stamped:
+            self._job.compared.update(size=sizes, stamp=stamps)
 
-        async def take(page: tuple[Key, list[Outline]]) -> None:
-            nonlocal keys, believed
-            await asyncio.sleep(0)  # The next page is asked for first, so that the database works meanwhile.
-            same, changed, absent = inventory.sort(page[1])
-            keys += (count := len(same) + len(changed) + len(absent))
-            job.compared.update(name=count)
-            if has_stamps(job.cell, store):
-                job.compared.update(size=count - len(absent), stamp=sum(one[3] != b"" for one in same + changed))
-            if not await headway.step(check, sampler.pick(same), absent, changed):
-                believed = False
-            await pace.rest(job.page_size)
 
-        await each_streamed(outlined(job, store, None, headway), take, at_once)
-        return inventory.high, keys, believed
-
+async def compare_names(job: Job, store: BodyStore, cursor: str, on_damage: OnDamage) -> Walk:
+    """It can resume only between the rounds of a listing, or once it is reading everything."""
     while not cursor.startswith(_READING):
-        high, keys, believed = await one_round(int(cursor or 0))
+        high = await (one := _Round(job, store, on_damage)).run(int(cursor or 0))
+        keys, believed = one.keys, one.believed
         if not believed:
             log.warning("the %s of %s list bodies that they lack, so all are read", store, shard_name(job.cell.index))
         cursor = str(high) if believed else _READING

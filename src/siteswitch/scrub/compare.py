@@ -1,21 +1,22 @@
 """The scrubber's decisions, with no I/O.
 
-Each store lists in an order of its own, so listings are never merged. They are compared as sets of hashes, eight bytes
-to a body. A set that would outgrow its limit keeps only a range of the hashes, and the rest take another round.
+Each store lists in an order of its own, so listings are never merged. They are compared as sets of tokens. A set that
+would outgrow its limit keeps only a range of them, and the rest take another round.
 """
 
-from collections import Counter
+import struct
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
-from hashlib import blake2b
 
-from siteswitch.protocol.keys import Head, Key, Revision
+from msgspec import msgpack
+
+from siteswitch.protocol.keys import Head, Revision, key_hash
 from siteswitch.protocol.versions import Version
 from siteswitch.stores.base import Outline
+from siteswitch.stores.tokens import NAME_BYTES, STAMPED_BYTES, name_token, stamped_token
 
-HASH_BYTES = 8
-TRAIT_BYTES, _PRIME = 6, 16_777_213
 RANGES = 256
-"""A hash's first byte says which range it is in."""
+"""A token's first byte says which range it is in."""
 _LEAST_SAMPLE = 128
 _SAMPLE_ONE_IN = 500
 _SAMPLE_BYTES = 4 << 20
@@ -26,49 +27,59 @@ _LEAST_PERIOD_S = 600
 _MOST_PERIOD_S = _LEAST_PERIOD_S << 7
 
 
-def hash_of(key: Key, version: Version) -> bytes:
-    """Among 11 million bodies, one that is missing passes for another less than once in a million million."""
-    return blake2b(f"{key[0]}\0{key[1]}\0{version}".encode(), digest_size=HASH_BYTES).digest()
-
-
-def traits(size: int, stamp: bytes) -> bytes:
-    """They follow the hash of an object whose listing gives its size and stamp."""
-    return (size % _PRIME).to_bytes(3) + stamp[:3]
+def expected(outlines: Iterable[Outline], *, stamped: bool) -> bytes | None:
+    """The tokens that a listing must have for these, packed to wait in memory. None if no listing can vouch for all."""
+    if not stamped:
+        return msgpack.encode([name_token(key, version) for key, version, _, _ in outlines])
+    tokens = [
+        None if stamp is None else stamped_token(key_hash(key), version, size, stamp)
+        for key, version, size, stamp in outlines
+    ]
+    return msgpack.encode(tokens) if all(tokens) else None
 
 
 class Tally:
-    """The hashes of a listing's names, for each cell, in the ranges from `low` up to but not including `high`."""
+    """The tokens of a listing, for each cell, in the ranges from `low` up to but not including `high`."""
 
-    def __init__(self, low: int, most: int, width: int = HASH_BYTES) -> None:
+    def __init__(self, low: int, most: int, width: int = NAME_BYTES) -> None:
         self.low, self.high = low, RANGES
         self._most, self._count, self._width = most, 0, width
-        self._cells: dict[int, dict[int, bytearray]] = {}
+        self._cells = defaultdict[int, defaultdict[int, bytearray]](lambda: defaultdict(bytearray))
 
-    def add(self, cell: int, hashed: bytes) -> None:
-        if self.low <= hashed[0] < self.high:
-            self._cells.setdefault(cell, {}).setdefault(hashed[0], bytearray()).extend(hashed)
-            self._count += 1
-            if self._count > self._most and self.high > self.low + 1:
-                self.high -= 1
-                self._count -= sum(len(ranges.pop(self.high, b"")) for ranges in self._cells.values()) // self._width
+    def add(self, cell: int, tokens: Iterable[bytes]) -> None:
+        low, high, ranges = self.low, self.high, self._cells[cell]
+        for token in (kept := [token for token in tokens if low <= token[0] < high]):
+            ranges[token[0]] += token
+        self._count += len(kept)
+        while self._count > self._most and self.high > self.low + 1:
+            self.high -= 1
+            self._count -= sum(len(ranges.pop(self.high, b"")) for ranges in self._cells.values()) // self._width
 
     def of(self, cell: int) -> tuple[int, list[bytearray]]:
-        """Where the ranges stop, and the cell's hashes, packed a range at a time."""
-        return self.high, list(self._cells.get(cell, {}).values())
+        """Where the ranges stop, and the cell's tokens, packed a range at a time."""
+        return self.high, list(self._cells[cell].values())
 
 
 class Inventory:
-    """One cell's hashes, from every part of a listing."""
+    """One cell's tokens, from every part of a listing."""
 
-    def __init__(self, low: int, high: int, width: int = HASH_BYTES) -> None:
+    def __init__(self, low: int, high: int, width: int = NAME_BYTES) -> None:
         self.low, self.high, self._width = low, high, width
-        self._buckets: dict[int, bytearray] = {}
-        """By their first two bytes. A set of as many objects would take ten times the memory."""
+        self._buckets = defaultdict[int, bytearray](bytearray)
+        """By their first two bytes. A set of as many objects would take five times the memory."""
 
     def add(self, packed: bytearray) -> None:
-        for start in range(0, len(packed), self._width):
-            hashed = packed[start : start + self._width]
-            self._buckets.setdefault(hashed[0] << 8 | hashed[1], bytearray()).extend(hashed)
+        buckets = self._buckets
+        for (token,) in struct.iter_unpack(f"{self._width}s", packed):
+            buckets[token[0] << 8 | token[1]] += token
+
+    def has_all(self, packed: bytes) -> tuple[int, int] | None:
+        """If `sort` would find all that were `expected` the same: how many are of this round, and have a stamp."""
+        low, high, buckets = self.low, self.high, self._buckets
+        ours = [token for token in msgpack.decode(packed) if low <= token[0] < high]
+        if [token for token in ours if token not in buckets[token[0] << 8 | token[1]]]:
+            return None
+        return len(ours), [*map(len, ours)].count(STAMPED_BYTES)
 
     def sort(self, outlines: Iterable[Outline]) -> tuple[list[Outline], list[Outline], list[Outline]]:
         """Those whose bodies are listed as they were, are listed with another size or stamp, and are not listed. Other
@@ -76,12 +87,12 @@ class Inventory:
         same, changed, absent = list[Outline](), list[Outline](), list[Outline]()
         for outline in outlines:
             key, version, size, stamp = outline
-            if self.low <= (hashed := hash_of(key, version))[0] < self.high:
-                bucket = self._buckets.get(hashed[0] << 8 | hashed[1], b"")
-                if (at := bucket.find(hashed)) < 0:
+            if self.low <= (token := name_token(key, version))[0] < self.high:
+                bucket = self._buckets[token[0] << 8 | token[1]]
+                if (at := bucket.find(token)) < 0:
                     absent.append(outline)
-                elif self._width == HASH_BYTES or (
-                    stamp is not None and bucket.startswith(traits(size, stamp), at + HASH_BYTES)
+                elif self._width == NAME_BYTES or (
+                    stamp is not None and bucket.startswith(stamped_token(key_hash(key), version, size, stamp), at)
                 ):
                     same.append(outline)
                 else:

@@ -1,24 +1,40 @@
 """Finds the rows that cannot be served for want of a key that they list. It may be in any cell."""
 
+import asyncio
+
 from msgspec.structs import replace
 
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.journal import STORES
-from siteswitch.protocol.keys import Head
+from siteswitch.protocol.keys import Head, Key
 from siteswitch.replication.evict import evict_if_possible
+from siteswitch.runtime.retry import Headway
 from siteswitch.scrub.pace import give_way
-from siteswitch.scrub.walk import Job, Walk, cursor_of, heads_of, key_of, outlined
+from siteswitch.scrub.walk import Job, Walk, cursor_of, key_of
 from siteswitch.site.wholeness import with_broken_links
 from siteswitch.stores.damage import record_damage
+
+_HURRIED_PAGE = 10_000
+"""Each page costs two calls to every shard that it lists a key of."""
 
 
 async def check_links(job: Job, cursor: str) -> Walk:
     """It runs once every cell's bodies have been compared, and takes their findings for what is missing."""
-    async for last, outlines in outlined(job, "links", key_of(cursor)):
-        if listing := await heads_of(job, outlines):
-            await _check(job, listing)
-        await give_way(job.site, job.busy)
-        yield cursor_of(last), len(outlines)
+    size = _HURRIED_PAGE if job.is_hurried else job.page_size
+
+    def read(after: Key | None) -> asyncio.Task[tuple[Key | None, list[Head]]]:
+        return job.site.tasks.spawn(Headway().step(job.cell.rows.linking, after, size))
+
+    reading = read(key_of(cursor))
+    try:
+        while last := (page := await reading)[0]:
+            reading = read(last)
+            if heads := [head for head in page[1] if head.version <= job.horizon]:
+                await _check(job, heads)
+            await give_way(job.site, job.busy)
+            yield cursor_of(last), len(heads)
+    finally:
+        reading.cancel()
 
 
 async def _check(job: Job, heads: list[Head]) -> None:

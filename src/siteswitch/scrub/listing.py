@@ -1,10 +1,11 @@
 """Which of a cell's bodies a store lists.
 
 Cells may share a store, whose listing is then in no order of cells. If the store can be divided, each cell's auditor
-lists one part, once, and hands every cell the hashes of its own names. So the work for each stays that of one cell.
+lists one part, once, and hands every cell the tokens of its own names. So the work for each stays that of one cell.
 """
 
 import asyncio
+from collections import defaultdict
 from collections.abc import AsyncIterator
 from dataclasses import dataclass
 
@@ -13,18 +14,18 @@ from siteswitch.protocol.messages.scrubbing import Listing
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime.retry import Headway
 from siteswitch.runtime.tasks import together
-from siteswitch.scrub.compare import HASH_BYTES, TRAIT_BYTES, Inventory, Tally, hash_of, traits
-from siteswitch.scrub.pace import AT_ONCE, MOST_WHEN_SHARED, URGENT, Pace
+from siteswitch.scrub.compare import Inventory, Tally
+from siteswitch.scrub.pace import AFTER_FAILOVER, AT_ONCE, SHARED_AFTER_FAILOVER, Pace
 from siteswitch.scrub.walk import Job
 from siteswitch.site import Site
 from siteswitch.site.auditors import ask_auditor
 from siteswitch.stores.base import ObjectId
 from siteswitch.stores.cell import Cell
-from siteswitch.stores.stamps import Listed
+from siteswitch.stores.tokens import NAME_BYTES, STAMPED_BYTES, key_hash_in, name_token
 
 Page = tuple[str, list[ObjectId | str]]
 
-_MOST_HASHES, _MOST_SHARED_BYTES = 14_000_000, 112_000_000
+_MOST_TOKENS, _MOST_SHARED_BYTES = 14_000_000, 112_000_000
 """Half of those bytes, which is the most that one of several cells is sent, fit in a message."""
 _LISTING_S = 24 * 3600.0
 """The network itself notices an auditor that has died."""
@@ -38,11 +39,11 @@ def sharing(site: Site, cell: Cell, store: BodyStore) -> list[int]:
 
 
 def has_stamps(cell: Cell, store: BodyStore) -> bool:
-    return hasattr(cell.bodies[store], "list_stamps") and not hasattr(cell.bodies[store], "scan_part")
+    return hasattr(cell.bodies[store], "list_tokens") and not hasattr(cell.bodies[store], "scan_part")
 
 
 def _width(cell: Cell, store: BodyStore) -> int:
-    return HASH_BYTES + TRAIT_BYTES * has_stamps(cell, store)
+    return STAMPED_BYTES if has_stamps(cell, store) else NAME_BYTES
 
 
 def _listers(site: Site, cell: Cell, store: BodyStore) -> list[int]:
@@ -73,41 +74,37 @@ async def _tally(site: Site, cell: Cell, store: BodyStore, low: int, busy: float
     """Several requests are under way at once, so that the store works while this process does. Cells that share a
     store have those between them, or their requests would only queue there, ahead of the application's."""
     width, shared, bodies = _width(cell, store), len(sharing(site, cell, store)) > 1, cell.bodies[store]
-    tally = Tally(low, min(_MOST_HASHES, _MOST_SHARED_BYTES // width) if shared else _MOST_HASHES, width)
-    cell_of = site.stores.shard_index if shared else lambda _: cell.index
+    tally = Tally(low, min(_MOST_TOKENS, _MOST_SHARED_BYTES // width) if shared else _MOST_TOKENS, width)
     pieces = max(AT_ONCE // len(_listers(site, cell, store)), 1)
     # A cell that lists a shared store for all the others may take their turns too.
     turns = len(sharing(site, cell, store)) // len(_listers(site, cell, store))
-    if len(_listers(site, cell, store)) > 1 and busy != URGENT:
-        busy = min(busy, MOST_WHEN_SHARED)
+    if len(_listers(site, cell, store)) > 1 and busy == AFTER_FAILOVER:
+        busy = SHARED_AFTER_FAILOVER
     pace = Pace(busy, len(site.stores.cells) // turns, pieces, site)
 
-    async def take(page: list[ObjectId | str]) -> None:
-        for item in page:
-            if not isinstance(item, str):
-                tally.add(cell_of(item[0]), hash_of(*item))
-        await pace.rest(len(page))
-
-    async def take_stamps(page: Listed) -> None:
-        for object_, (size, stamp) in page.items():
-            tally.add(cell_of(object_[0]), hash_of(*object_) + traits(size, stamp))
-        await pace.rest(len(page))
+    async def take(tokens: list[bytes]) -> None:
+        by_cell = defaultdict[int, list[bytes]](list, {} if shared else {cell.index: tokens})
+        for token in tokens if shared else ():
+            by_cell[key_hash_in(token) % len(site.stores.cells)].append(token)
+        for index, own in by_cell.items():
+            tally.add(index, own)
+        await pace.rest(len(tokens))
 
     async def take_piece(piece: int, pieces: int) -> None:
         async for _, page in own_part(site, cell, store, "", piece, pieces, skim=True):
-            await take(page)
+            await take([name_token(*item) for item in page if not isinstance(item, str)])
 
     if hasattr(bodies, "scan_part"):
         await together(take_piece(piece, pieces) for piece in range(pieces))
     elif has_stamps(cell, store):
-        await bodies.list_stamps(take_stamps)  # type: ignore[attr-defined]
+        await bodies.list_tokens(take)  # type: ignore[attr-defined]
     else:
         await take_piece(0, 1)
     return tally
 
 
 async def take_inventory(job: Job, store: BodyStore, low: int) -> Inventory:
-    """For as many ranges of hashes from `low` on as fit in memory."""
+    """For as many ranges of tokens from `low` on as fit in memory."""
     site, cell = job.site, job.cell
     if len(sharing(site, cell, store)) == 1:
         parts = [(await _tally(site, cell, store, low, job.busy)).of(cell.index)]

@@ -13,8 +13,8 @@ from siteswitch.site import Site
 URGENT = math.inf
 """For an audit, which has a rate of its own, and a full copy."""
 AFTER_FAILOVER = 6.0
-"""The report is not verified until it ends. So it rests only for a repair, or once a page takes three times as long."""
-MOST_WHEN_SHARED = 0.4
+"""The report is not verified until it ends. So it rests only for a repair. A bucket's listing finds its own width."""
+SHARED_AFTER_FAILOVER = 1.0
 """Of a store that every cell lists a part of."""
 ALARMED = 0.25
 GENTLE = 0.03
@@ -24,9 +24,11 @@ SMALL_SITE = 1_500_000
 """So many names are listed briskly at any pace, with `AT_ONCE` requests for the whole site. It takes under a minute."""
 _STRAINED = 2.0
 """A store that takes so many times its best is overloaded, perhaps by other processes, and the pace falls further."""
+_LEAST_AFTER_FAILOVER = 0.4
+"""A cold disk looks like overload too, and that comparison must end."""
 _LONGEST_S = 2.0
 """A request that was stuck says no more about the store's load than one that took this long."""
-_GIVE_WAY_S = 2.0
+_GIVE_WAY_S, _HURRIED_GIVE_WAY_S = 2.0, 0.2
 _REPAIRING_S, _REPORTING_MS = 0.5, 2_000
 
 
@@ -38,7 +40,7 @@ async def give_way(site: Site, busy: float) -> None:
         rejoining = peer.standing == "rejoining" and site.journal.tip.elapsed_ms - peer.reported_ms < _REPORTING_MS
         return rejoining or clock.now() - site.repaired_at < _REPAIRING_S
 
-    deadline = clock.now() + _GIVE_WAY_S
+    deadline = clock.now() + (_HURRIED_GIVE_WAY_S if busy >= SHARED_AFTER_FAILOVER else _GIVE_WAY_S)
     while busy != URGENT and is_recovering() and clock.now() < deadline:
         await asyncio.sleep(0.1)
 
@@ -48,6 +50,7 @@ class Pace:
         """`streams` is how many tasks make requests side by side. It gives way to the recovery of a `site`."""
         self._site = site
         self._busy, self._cells, self._streams = busy, cells, streams
+        self._least_busy = _LEAST_AFTER_FAILOVER if busy >= SHARED_AFTER_FAILOVER else 0
         self._names, self._next_at = 0, clock.now()
         self._asked_at: dict[object, float] = {}
         self._usual_s, self._usual_names, self._best_name_s = 0.0, 0.0, math.inf
@@ -62,10 +65,10 @@ class Pace:
         self._names += names
         name_s = max(self._usual_s, 1e-6) / self._usual_names
         self._best_name_s = min(1.001 * self._best_name_s, name_s)  # One lucky stretch must not count for ever.
-        busy = self._busy * min(1, _STRAINED * self._best_name_s / name_s)
+        busy = max(self._busy * min(1, _STRAINED * self._best_name_s / name_s), self._least_busy)
         if self._names * self._cells < SMALL_SITE:
             busy = max(self._busy, AT_ONCE / self._cells)
-        if busy < self._streams:
+        if busy < self._streams and self._busy < AFTER_FAILOVER:
             self._next_at = max(now, max(self._next_at, asked_at) + self._usual_s / busy)
             await asyncio.sleep(self._next_at - now)
         if self._site:

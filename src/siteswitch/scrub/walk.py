@@ -27,7 +27,7 @@ from siteswitch.runtime.retry import Headway
 from siteswitch.runtime.tasks import together
 from siteswitch.scrub.pace import AFTER_FAILOVER, URGENT
 from siteswitch.site import Site
-from siteswitch.stores.base import Having, Outline, Rows
+from siteswitch.stores.base import Outline, Rows
 from siteswitch.stores.cell import Cell
 
 Walk = AsyncGenerator[tuple[str | None, int]]
@@ -65,6 +65,10 @@ class Job:
     @property
     def page_size(self) -> int:
         return int(max(min(self.keys_per_s, _PAGE), 1))
+
+    @property
+    def is_hurried(self) -> bool:
+        return self.keys_per_s == math.inf and self.busy >= AFTER_FAILOVER
 
     @property
     def with_peer(self) -> bool:
@@ -153,16 +157,16 @@ def key_of(cursor: str) -> Key | None:
 
 
 async def outlined(
-    job: Job, having: Having, after: Key | None = None, headway: Headway | None = None
+    job: Job, store: BodyStore, after: Key | None = None, headway: Headway | None = None
 ) -> AsyncIterator[tuple[Key, list[Outline]]]:
     """Each page's last key, and its outlines, which cost a fraction of what heads do. A walk that is in a hurry
     takes longer pages while they have none, as when it looks for pages among ten times as many files."""
-    size, hurried = job.page_size, job.keys_per_s == math.inf and job.busy >= AFTER_FAILOVER
+    size = job.page_size
     while True:
-        after, outlines = await (headway or Headway()).step(job.cell.rows.outlines, after, size, having)
+        after, outlines = await (headway or Headway()).step(job.cell.rows.outlines, after, size, store)
         if after is None:
             return
-        size = min(2 * size, _MOST_PASSED_OVER) if hurried and not outlines else job.page_size
+        size = min(2 * size, _MOST_PASSED_OVER) if job.is_hurried and not outlines else job.page_size
         yield after, [outline for outline in outlines if outline[1] <= job.horizon]
 
 

@@ -24,6 +24,7 @@ from siteswitch.stores.base import StoreError
 from siteswitch.stores.endpoints import Endpoints, failed
 from siteswitch.stores.s3.resolver import Resolver
 from siteswitch.stores.s3.signing import NO_CONTENT, error_code, signed, tls_for
+from siteswitch.stores.s3.skimming import Traits, skim
 from siteswitch.stores.s3.throttling import patiently
 
 _PAGE = 1000
@@ -100,6 +101,16 @@ class ExactBucket:
             if page or not token:
                 return page
             cursor = {"continuation-token": token}
+
+    async def traits_after(self, start: str, after: str) -> Traits:
+        """As `page_after`, at a tenth of the cost if the names are plain. An ETag may lack its quotes."""
+        answer = await self._listing(start, _PAGE, {"start-after": self._prefix + after} if after else {})
+        if not self._prefix and (page := skim(answer)):
+            return page
+        listed, token = self._parse(answer)
+        if token and not listed:
+            listed = await self.page_after(start, after)
+        return {one.name: (one.size, one.etag) for one in listed}
 
     async def pages(self) -> AsyncIterator[list[Listed]]:
         cursor: dict[str, str] = {}
@@ -186,11 +197,20 @@ class ExactBucket:
 
     async def _list(self, start: str, most: int, cursor: dict[str, str]) -> tuple[list[Listed], str | None]:
         """The objects whose names begin with `start`, and the next cursor."""
+        return self._parse(await self._listing(start, most, cursor))
+
+    async def _listing(self, start: str, most: int, cursor: dict[str, str]) -> bytes:
         query = {"list-type": 2, "encoding-type": "url", "max-keys": most, "prefix": self._prefix + start, **cursor}
-        rest = f"?{urlencode(query, quote_via=quote)}"
-        response = await self._get(rest, most * 400)
+        response = await self._get(f"?{urlencode(query, quote_via=quote)}", most * 400)
         try:
-            listing = ElementTree.fromstring((await self._body(response)).read())
+            async with response:
+                return await response.read()
+        except _ERRORS as error:
+            raise failed(self._name, error) from error
+
+    def _parse(self, answer: bytes) -> tuple[list[Listed], str | None]:
+        try:
+            listing = ElementTree.fromstring(answer)
         except ElementTree.ParseError as error:
             raise failed(self._name, error) from error
         if not listing.tag.endswith("ListBucketResult"):  # Whatever else answered, the bucket is not thereby empty.

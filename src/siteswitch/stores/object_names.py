@@ -8,8 +8,10 @@ in base 64 instead, because Garage takes keys of about 480 bytes at most.
 import base64
 import binascii
 import re
+import zlib
 
 from siteswitch.protocol import versions
+from siteswitch.protocol.keys import key_hash
 from siteswitch.stores.base import ObjectId
 
 PREFIX = "v1/"
@@ -20,7 +22,7 @@ _UNSAFE = re.compile(rb"[^A-Za-z0-9_-]")
 _ESCAPE = r"=(?:[0189A-F][0-9A-F]|2[0-9ABCEF]|3[A-F]|[46]0|5[B-E]|7[B-F])"
 """Of a byte that needs one."""
 _SHORT_NAME = re.compile(
-    rf"{PREFIX}([\w-]+)/(?=[^.]{{1,{_SEGMENT}}}\.)((?:[\w-]++|{_ESCAPE})++)\.(0|[1-9]\d{{0,5}})-(0|[1-9]\d{{0,11}})",
+    rf"{PREFIX}([\w-]++/(?=[^.]{{1,{_SEGMENT}}}+\.)(?:[\w-]++|{_ESCAPE})++)\.(0|[1-9]\d{{0,5}})-(0|[1-9]\d{{0,11}})",
     re.ASCII,
 )
 """Most names, and their versions for a long time to come. A listing is mostly the work of reading them."""
@@ -45,11 +47,20 @@ def name_of(object_: ObjectId) -> str:
     return f"{PREFIX}{_escape(kind)}/{written}.{versions.show(version)}"
 
 
+def hashed_object_of(stored: str) -> tuple[int, versions.Version] | None:
+    """Its key's hash and its version. A short name's path, once unescaped, is the very text that is hashed."""
+    if short := _SHORT_NAME.fullmatch(stored):
+        path, epoch, sequence = short.groups()
+        return zlib.crc32(binascii.a2b_qp(path)), versions.pack(int(epoch), int(sequence))
+    return (key_hash(object_[0]), object_[1]) if (object_ := object_of(stored)) else None
+
+
 def object_of(stored: str) -> ObjectId | None:
     """None for any name that `name_of` did not make."""
     try:
         if short := _SHORT_NAME.fullmatch(stored):
-            kind, name, epoch, sequence = short.groups()
+            path, epoch, sequence = short.groups()
+            kind, _, name = path.partition("/")
             return (kind, _unescape(name)), versions.pack(int(epoch), int(sequence))
         path, version = stored.removeprefix(PREFIX).split(".")
         kind, written = path.split("/", 1)

@@ -10,13 +10,13 @@ from siteswitch.stores.base import ObjectId
 
 _BYTES = 8
 _MOST_UNTAKEN = 100_000
-
-Listed = dict[ObjectId, tuple[int, bytes]]
-"""The size and the stamp of each."""
+_HASHER = blake2b(digest_size=_BYTES)
 
 
 def stamp_of(etag: str | None) -> bytes:
-    return blake2b((etag or "").strip('"').encode(), digest_size=_BYTES).digest()
+    hasher = _HASHER.copy()
+    hasher.update((etag or "").strip('"').encode())
+    return hasher.digest()
 
 
 def stamp_in(record: bytes | None, digest: bytes) -> bytes | None:

@@ -101,11 +101,10 @@ class Listers:
         after: Key | None = None
         while True:
             began = clock.now()
-            after, outlines = await rows.outlines(after, _PAGE, "links")
+            after, heads = await rows.linking(after, _PAGE)
             if after is None:
                 break
-            _, heads = await rows.heads([key for key, *_ in outlines]) if outlines else (None, {})
-            for head in heads.values():
+            for head in heads:
                 tally.add({key_hash(link.key) for link in head.links})
             await asyncio.sleep(_REST * (clock.now() - began))
         await Snapshot((rows.record, record)).confirm("the")

@@ -19,7 +19,7 @@ class Suspect(Call[list[Key]]):
 
 
 class Listing(Call[tuple[int, list[bytearray]]]):
-    """The hashes of one cell's names, in the part of a shared store that falls to the cell `lister`.
+    """The tokens of one cell's names, in the part of a shared store that falls to the cell `lister`.
 
     They are those from the range `low` on. The reply also has the range at which they stop.
     """

@@ -25,16 +25,18 @@ from siteswitch.runtime.tasks import each
 from siteswitch.stores.adopted_bucket import ExactBucket
 from siteswitch.stores.base import ObjectId, StoreError, Unreadable
 from siteswitch.stores.endpoints import Endpoints, failed
-from siteswitch.stores.object_names import name_of, object_of
+from siteswitch.stores.object_names import PREFIX, hashed_object_of, name_of, object_of
 from siteswitch.stores.ownership import Ownership
 from siteswitch.stores.s3 import checks as s3_checks
 from siteswitch.stores.s3 import forks as s3_forks
 from siteswitch.stores.s3 import listing as s3_listing
 from siteswitch.stores.s3.resolver import Ration
 from siteswitch.stores.s3.size_limit import PART_BYTES, SizeLimit
+from siteswitch.stores.s3.skimming import Traits
 from siteswitch.stores.s3.small import SmallObjects
 from siteswitch.stores.s3.throttling import patiently
-from siteswitch.stores.stamps import Listed, Sightings, stamp_of
+from siteswitch.stores.stamps import Sightings, stamp_of
+from siteswitch.stores.tokens import stamped_token
 
 Answer = TypeVar("Answer")
 _Found = tuple[bytes | AsyncIterator[bytes] | None, str | None]
@@ -247,18 +249,21 @@ class S3Bodies:
             if page := [object_of(name) or name for name in names if not name.startswith(_BEACON)]:
                 yield after, page
 
-    async def list_stamps(self, take: Callable[[Listed], Awaitable[None]]) -> None:
+    async def list_tokens(self, take: Callable[[list[bytes]], Awaitable[None]]) -> None:
+        """Gives the stamped token of each of the harness's objects, in no order."""
         headway = Headway()
 
-        def page_after(after: str) -> Awaitable[dict[str, "obstore.ObjectMeta"]]:
-            our_page = partial(s3_listing.our_page, exact=self._exact, after=after)
-            return headway.step(self._call, our_page, s3_listing.PAGE * 400)
+        async def page_after(after: str) -> Traits:
+            await self.ownership.vet(self.owner)
+            page = await self._exact.traits_after(PREFIX, after if after != PREFIX else "")
+            # The cursor must only move on, or the folder's own marker would be listed for ever.
+            return page if next(iter(page), after) > after else {name: page[name] for name in page if name > after}
 
-        async def take_page(page: dict[str, "obstore.ObjectMeta"]) -> None:
-            found = ((object_of(name), meta) for name, meta in page.items())
-            await take({object_: (meta["size"], stamp_of(meta["e_tag"])) for object_, meta in found if object_})
+        async def take_page(page: Traits) -> None:
+            found = zip(map(hashed_object_of, page), page.values(), strict=True)
+            await take([stamped_token(one[0], one[1], size, stamp_of(etag)) for one, (size, etag) in found if one])
 
-        await s3_listing.in_ranges(page_after, take_page)
+        await s3_listing.in_ranges(partial(headway.step, page_after), take_page)
 
     async def beacon(self, name: str = "") -> Version:
         await self.ownership.vet(self.owner)

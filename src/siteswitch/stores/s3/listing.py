@@ -26,15 +26,17 @@ T = TypeVar("T")
 PAGE = 1000
 END = "\U0010ffff"
 _PAST_OURS = f"{PREFIX}~"
-_LEAST_AT_ONCE, _MOST_AT_ONCE, _STEP = 3.0, 16.0, 0.1
+_LEAST_AT_ONCE, _MOST_AT_ONCE, _STEP = 3.0, 24.0, 0.1
 _QUEUING = 2.4
 """A store whose pages take so many times their best has no use for more requests, and its readers wait behind them."""
+_RELEARNT_AFTER = 20
+"""Pages that stay slow while the fewest are asked for are not queuing behind ours. They may be on a cold disk."""
 
 
 async def next_page(store: S3Store, exact: ExactBucket, after: str) -> tuple[str, list[str]]:
     """The cursor that follows, and the names, of which there may be none."""
     if PREFIX <= after < _PAST_OURS:
-        names = list(await our_page(store, exact, after))
+        names = list(await _our_page(store, exact, after))
         return names[-1] if names else _PAST_OURS, names
     bound = PREFIX if after < PREFIX else END
     listed = [one.name for one in await exact.page_after("", after)]
@@ -48,12 +50,14 @@ class _Width:
 
     def __init__(self) -> None:
         self.limit, self._usual_s, self._best_s = _LEAST_AT_ONCE, 0.0, math.inf
+        self._narrow_pages = 0
 
     async def timed(self, request: Awaitable[T]) -> T:
         began = clock.now()
         page = await request
         self._usual_s += (clock.now() - began - self._usual_s) * (0.1 if self._usual_s else 1)
-        self._best_s = min(self._best_s * (1.001 if self.limit == _LEAST_AT_ONCE else 1), self._usual_s)
+        self._narrow_pages = self._narrow_pages + 1 if self.limit < _LEAST_AT_ONCE + 1 else 0
+        self._best_s = self._usual_s if self._narrow_pages > _RELEARNT_AFTER else min(self._best_s, self._usual_s)
         self.limit += _STEP if self._usual_s < _QUEUING * self._best_s else -_STEP
         self.limit = min(max(self.limit, _LEAST_AT_ONCE), _MOST_AT_ONCE)
         return page
@@ -71,7 +75,7 @@ async def in_ranges(
 
     async def walk(after: str, through: str) -> None:
         while names := list(page := await width.timed(page_after(after))):
-            await take({name: page[name] for name in names if name <= through})
+            await take(page if names[-1] <= through else {name: page[name] for name in names if name <= through})
             if (after := names[-1]) >= through:
                 break
             if walking > width.limit + 1:
@@ -100,7 +104,7 @@ async def in_ranges(
     await together(work() for _ in range(int(_MOST_AT_ONCE)))
 
 
-async def our_page(store: S3Store, exact: ExactBucket, after: str) -> "dict[str, obstore.ObjectMeta]":
+async def _our_page(store: S3Store, exact: ExactBucket, after: str) -> "dict[str, obstore.ObjectMeta]":
     """Each name is above `after`, and the last is spelled exactly, so a cursor that follows them only moves on."""
     start = after if after != PREFIX else ""
     if not start or is_regular(start):
