@@ -3,6 +3,7 @@
 import asyncio
 import random
 from bisect import bisect_right
+from contextlib import closing
 
 import pytest
 
@@ -11,6 +12,7 @@ from siteswitch.runtime import clock
 from siteswitch.scrub.compare import RANGES, Inventory, Sampler, Tally, expected, period_s
 from siteswitch.stores.object_names import hashed_object_of, name_of
 from siteswitch.stores.s3 import listing as s3_listing
+from siteswitch.stores.s3 import skimming
 from siteswitch.stores.s3.skimming import skim
 from siteswitch.stores.tokens import NAME_BYTES, STAMPED_BYTES, name_token, stamped_token
 
@@ -75,6 +77,23 @@ def test_a_page_is_skimmed_only_if_every_entry_is_understood():
     assert skim(page_of("a%2Fb", encoding="")) is None
     assert skim(page_of("a", etag="W/x")) is None
     assert skim(page_of("a", "b")[:-30]) is None
+
+
+@pytest.mark.parametrize("killed", [0, 1, 2])
+async def test_children_give_each_page_its_own_tokens_though_they_die(monkeypatch, killed):
+    monkeypatch.setattr(skimming, "_PAGES_BEFORE_CHILDREN", 1)
+    answers = [page_of(*(name_of((("media", f"{page}.{n}"), n)) for n in range(1000)), "v1/x") for page in range(12)]
+    answers += [page_of("a+b"), page_of()]
+    with closing(skimming.Skimmers()) as skimmers:
+        await skimmers.tokens_in(answers[0])
+        children = list(skimmers._children)
+        reading = asyncio.gather(*map(skimmers.tokens_in, answers))
+        await asyncio.sleep(0)
+        for child in children[:killed]:
+            child.kill()
+        assert await reading == [skimming.tokens_of(skim(answer)) for answer in answers[:12]] + [None, None]
+        assert (len(children), len(skimmers._children)) == (2, 2 - killed)
+    assert all([await child.wait() for child in children])
 
 
 @pytest.mark.parametrize(("page_s", "least", "most"), [(lambda _: 10, 20, 24), (lambda width: 10 * width, 3, 10)])

@@ -234,6 +234,8 @@ class Auditor:
     async def _share(self) -> None:
         fenced = self._site.journal.state.sites[self._site.name].standing in ("fenced", "abandoned")
         aside = clock.now() < self._aside_until
+        if any(lane.is_trailing for lane in self._lanes):
+            self._site.trailed_at = clock.now()
         mine = dict.fromkeys(
             duty for duty in self._mine() if (duty.while_fenced or not fenced) and not (duty.stands_aside and aside)
         )

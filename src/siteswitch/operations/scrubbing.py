@@ -12,10 +12,11 @@ from msgspec.structs import replace
 
 from siteswitch.guard.errors import WrongSite
 from siteswitch.protocol.cases import DAMAGE
-from siteswitch.protocol.messages.scrubbing import Scrub, WalkName
+from siteswitch.protocol.messages.scrubbing import Coverage, Scrub, WalkName
 from siteswitch.protocol.transactions import is_row
 from siteswitch.recovery.repair.means import Means, repair_writer
 from siteswitch.recovery.repair.page import repair_keys
+from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import persist
 from siteswitch.runtime.tasks import regardless
 from siteswitch.scrub.pace import AFTER_FAILOVER, URGENT, give_way
@@ -63,13 +64,19 @@ class Walks:
             for store in (stores.bodies if walk in ("names", "unstamped", "bytes", "strays") else [None])
         ]
 
+    async def _step(self, ask: Callable[[], Awaitable[Coverage]]) -> Coverage:
+        """One that fails after minutes is tried again at once, and not only when every other cell has ended."""
+        with contextlib.suppress(*FAULTS):
+            return await ask()
+        return await persist(ask, _RETRY_S)
+
     async def _walk(self, place: str, call: Scrub) -> None:
         name = " ".join(filter(None, ["scrub", place, call.walk, str(call.part), call.store]))
         while (stored := self.cursors.get(name, "at ")) != _FINISHED:
             await give_way(self.site, URGENT if call.audit else AFTER_FAILOVER)
             step = replace(call, cursor=stored.removeprefix("at "))
             turn = call.part + (call.store == "content")  # So a lone cell's two stores get a core each.
-            coverage = await persist(partial(ask_auditor, self.site, place, turn, step, _STEP_S), _RETRY_S)
+            coverage = await self._step(partial(ask_auditor, self.site, place, turn, step, _STEP_S))
             self.cursors[name] = _FINISHED if coverage.cursor is None else f"at {coverage.cursor}"
             self.keys += coverage.keys
             for of, bodies in {"unread": coverage.unread, **coverage.compared}.items():

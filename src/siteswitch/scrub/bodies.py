@@ -6,6 +6,7 @@ nothing.
 """
 
 import asyncio
+import contextlib
 import logging
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
@@ -15,11 +16,12 @@ from siteswitch.config import BodyStore
 from siteswitch.protocol.keys import Head, Key
 from siteswitch.protocol.naming import shard_name
 from siteswitch.runtime.batcher import batches
+from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import Headway
 from siteswitch.runtime.tasks import each_streamed, together
 from siteswitch.scrub.compare import RANGES, Sampler, expected
 from siteswitch.scrub.listing import has_stamps, take_inventory
-from siteswitch.scrub.pace import Pace, give_way
+from siteswitch.scrub.pace import Pace, give_way, sharing_the_loop
 from siteswitch.scrub.walk import Job, Walk, cursor_of, heads_of, key_of, outlined, pages
 from siteswitch.site.wholeness import flaws_of_each
 from siteswitch.stores.base import Outline, StoreError
@@ -100,8 +102,8 @@ class _Foreseen:
     last: Key
     expected: bytes | None
     sample: list[Outline]
-    unsound: list[Outline] = field(default_factory=list)
-    """Those of its sample that failed."""
+    unsound: list[Outline]
+    """Those of its sample that have not been read whole."""
 
 
 class _Round:
@@ -136,15 +138,16 @@ class _Round:
         return self._inventory.high
 
     async def _foresee(self, foreseen: deque[_Foreseen], listed: asyncio.Event) -> None:
-        """Until the listing ends, or memory would."""
+        """Until the listing ends, or memory would. A fault here must not cost the listing, so it only ends this."""
         job = self._job
 
         async def read_rows() -> AsyncIterator[_Foreseen]:
             size = 0
             async for last, outlines in outlined(job, self._store, None, self._headway):
-                after = foreseen[-1].last if foreseen else None
-                page = _Foreseen(after, last, expected(outlines, stamped=self._stamped), self._sampler.pick(outlines))
-                foreseen.append(page)
+                after, picked = foreseen[-1].last if foreseen else None, self._sampler.pick(outlines)
+                async with sharing_the_loop():
+                    page = _Foreseen(after, last, expected(outlines, stamped=self._stamped), picked, picked)
+                    foreseen.append(page)
                 yield page
                 if (size := size + len(page.expected or b"")) > _MOST_FORESEEN_BYTES or listed.is_set():
                     return
@@ -159,16 +162,18 @@ class _Round:
             page.unsound = await self._headway.step(read_sample, page.sample)
             await give_way(job.site, job.busy)
 
-        await each_streamed(read_rows(), sample, _FORESEEN_AT_ONCE)
+        with contextlib.suppress(*FAULTS):
+            await each_streamed(read_rows(), sample, _FORESEEN_AT_ONCE)
 
     async def _uncleared(self, foreseen: deque[_Foreseen]) -> AsyncIterator[tuple[list[Outline], _Foreseen | None]]:
         """Every page that is not cleared, as it is now, and as it was foreseen."""
         job, reached = self._job, foreseen[-1].last if foreseen else None
         while foreseen:
             page = foreseen.popleft()
-            if page.expected and not page.unsound and (counts := self._inventory.has_all(page.expected)):
+            async with sharing_the_loop():
+                counts = page.expected and not page.unsound and self._inventory.has_all(page.expected)
+            if counts:
                 self._count(counts[0], *counts)
-                await asyncio.sleep(0)  # The auditor's other duties cannot wait for seconds.
                 continue
             async for last, outlines in outlined(job, self._store, page.after, self._headway):
                 yield [outline for outline in outlines if outline[0] <= page.last], page

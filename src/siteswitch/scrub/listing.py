@@ -15,7 +15,7 @@ from siteswitch.protocol.versions import Version
 from siteswitch.runtime.retry import Headway
 from siteswitch.runtime.tasks import together
 from siteswitch.scrub.compare import Inventory, Tally
-from siteswitch.scrub.pace import AFTER_FAILOVER, AT_ONCE, SHARED_AFTER_FAILOVER, Pace
+from siteswitch.scrub.pace import AFTER_FAILOVER, AT_ONCE, SHARED_AFTER_FAILOVER, Pace, sharing_the_loop
 from siteswitch.scrub.walk import Job
 from siteswitch.site import Site
 from siteswitch.site.auditors import ask_auditor
@@ -116,8 +116,8 @@ async def take_inventory(job: Job, store: BodyStore, low: int) -> Inventory:
     inventory = Inventory(low, min(high for high, _ in parts), _width(cell, store))
     for _, ranges in parts:
         while ranges:
-            inventory.add(ranges.pop())
-            await asyncio.sleep(0)  # The auditor's other duties cannot wait for seconds.
+            async with sharing_the_loop():
+                inventory.add(ranges.pop())
     return inventory
 
 

@@ -5,7 +5,9 @@ average, which is about how many of the store's cores it keeps busy.
 """
 
 import asyncio
+import contextlib
 import math
+from collections.abc import AsyncIterator
 
 from siteswitch.runtime import clock
 from siteswitch.site import Site
@@ -29,19 +31,34 @@ _LEAST_AFTER_FAILOVER = 0.4
 _LONGEST_S = 2.0
 """A request that was stuck says no more about the store's load than one that took this long."""
 _GIVE_WAY_S, _HURRIED_GIVE_WAY_S = 2.0, 0.2
+_LOOP_REST = 0.25
 _REPAIRING_S, _REPORTING_MS = 0.5, 2_000
 
 
+@contextlib.asynccontextmanager
+async def sharing_the_loop() -> AsyncIterator[None]:
+    """Around a page's worth of computing. A mere turn afterwards would give a copy one step for each page."""
+    began = clock.processor_s()
+    yield
+    await asyncio.sleep(min(_LOOP_REST * (clock.processor_s() - began), _LONGEST_S))
+
+
 async def give_way(site: Site, busy: float) -> None:
-    """After each page, it waits for a repair or a rejoin, which readers are waiting for. It never stops altogether."""
+    """After each page, it waits for a repair or a rejoin, which readers are waiting for, and a hurried walk for this
+    process's own copying. It never stops altogether."""
 
     def is_recovering() -> bool:
         peer = site.journal.state.sites[site.peer_name]
         rejoining = peer.standing == "rejoining" and site.journal.tip.elapsed_ms - peer.reported_ms < _REPORTING_MS
         return rejoining or clock.now() - site.repaired_at < _REPAIRING_S
 
-    deadline = clock.now() + (_HURRIED_GIVE_WAY_S if busy >= SHARED_AFTER_FAILOVER else _GIVE_WAY_S)
-    while busy != URGENT and is_recovering() and clock.now() < deadline:
+    def patience_s() -> float:
+        if busy >= SHARED_AFTER_FAILOVER and clock.now() - site.trailed_at < _REPAIRING_S:
+            return _GIVE_WAY_S
+        return is_recovering() * (_HURRIED_GIVE_WAY_S if busy >= SHARED_AFTER_FAILOVER else _GIVE_WAY_S)
+
+    began = clock.now()
+    while busy != URGENT and clock.now() < began + patience_s():
         await asyncio.sleep(0.1)
 
 

@@ -24,7 +24,6 @@ from siteswitch.stores.base import StoreError
 from siteswitch.stores.endpoints import Endpoints, failed
 from siteswitch.stores.s3.resolver import Resolver
 from siteswitch.stores.s3.signing import NO_CONTENT, error_code, signed, tls_for
-from siteswitch.stores.s3.skimming import Traits, skim
 from siteswitch.stores.s3.throttling import patiently
 
 _PAGE = 1000
@@ -102,15 +101,13 @@ class ExactBucket:
                 return page
             cursor = {"continuation-token": token}
 
-    async def traits_after(self, start: str, after: str) -> Traits:
-        """As `page_after`, at a tenth of the cost if the names are plain. An ETag may lack its quotes."""
-        answer = await self._listing(start, _PAGE, {"start-after": self._prefix + after} if after else {})
-        if not self._prefix and (page := skim(answer)):
-            return page
-        listed, token = self._parse(answer)
-        if token and not listed:
-            listed = await self.page_after(start, after)
-        return {one.name: (one.size, one.etag) for one in listed}
+    async def answer_after(self, start: str, after: str) -> bytes:
+        """The first answer that `page_after` would get, for a caller that has a quicker way to read most."""
+        return await self._listing(start, _PAGE, {"start-after": self._prefix + after} if after else {})
+
+    async def page_in(self, answer: bytes, start: str, after: str) -> list[Listed]:
+        page, token = self._parse(answer)
+        return page if page or not token else await self.page_after(start, after)
 
     async def pages(self) -> AsyncIterator[list[Listed]]:
         cursor: dict[str, str] = {}

@@ -25,18 +25,17 @@ from siteswitch.runtime.tasks import each
 from siteswitch.stores.adopted_bucket import ExactBucket
 from siteswitch.stores.base import ObjectId, StoreError, Unreadable
 from siteswitch.stores.endpoints import Endpoints, failed
-from siteswitch.stores.object_names import PREFIX, hashed_object_of, name_of, object_of
+from siteswitch.stores.object_names import PREFIX, name_of, object_of
 from siteswitch.stores.ownership import Ownership
 from siteswitch.stores.s3 import checks as s3_checks
 from siteswitch.stores.s3 import forks as s3_forks
 from siteswitch.stores.s3 import listing as s3_listing
 from siteswitch.stores.s3.resolver import Ration
 from siteswitch.stores.s3.size_limit import PART_BYTES, SizeLimit
-from siteswitch.stores.s3.skimming import Traits
+from siteswitch.stores.s3.skimming import Skimmers, Tokens, tokens_of
 from siteswitch.stores.s3.small import SmallObjects
 from siteswitch.stores.s3.throttling import patiently
-from siteswitch.stores.stamps import Sightings, stamp_of
-from siteswitch.stores.tokens import stamped_token
+from siteswitch.stores.stamps import Sightings
 
 Answer = TypeVar("Answer")
 _Found = tuple[bytes | AsyncIterator[bytes] | None, str | None]
@@ -251,19 +250,20 @@ class S3Bodies:
 
     async def list_tokens(self, take: Callable[[list[bytes]], Awaitable[None]]) -> None:
         """Gives the stamped token of each of the harness's objects, in no order."""
-        headway = Headway()
+        headway, skimmers = Headway(), Skimmers()
 
-        async def page_after(after: str) -> Traits:
+        async def page_after(after: str) -> Tokens:
             await self.ownership.vet(self.owner)
-            page = await self._exact.traits_after(PREFIX, after if after != PREFIX else "")
+            asked = PREFIX, after if after != PREFIX else ""
+            if not (page := await skimmers.tokens_in(answer := await self._exact.answer_after(*asked))):
+                page = tokens_of({one.name: (one.size, one.etag) for one in await self._exact.page_in(answer, *asked)})
             # The cursor must only move on, or the folder's own marker would be listed for ever.
             return page if next(iter(page), after) > after else {name: page[name] for name in page if name > after}
 
-        async def take_page(page: Traits) -> None:
-            found = zip(map(hashed_object_of, page), page.values(), strict=True)
-            await take([stamped_token(one[0], one[1], size, stamp_of(etag)) for one, (size, etag) in found if one])
-
-        await s3_listing.in_ranges(partial(headway.step, page_after), take_page)
+        with contextlib.closing(skimmers):
+            await s3_listing.in_ranges(
+                partial(headway.step, page_after), lambda page: take([*filter(None, page.values())])
+            )
 
     async def beacon(self, name: str = "") -> Version:
         await self.ownership.vet(self.owner)
