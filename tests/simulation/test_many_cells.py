@@ -142,7 +142,7 @@ async def lose_rows_and_then_their_content_too(world, clients, faults, operator)
 
     async def counted_losses(journal, ledger, **options):
         async for batch in follow(journal, ledger, **options):
-            read_back[options.get("for_cell")] += len(batch.losses)
+            read_back[ledger.cells and min(ledger.cells.indexes)] += len(batch.losses)
             yield batch
 
     content.digests, Journal.follow = counted_looks, counted_losses
@@ -159,7 +159,7 @@ async def lose_rows_and_then_their_content_too(world, clients, faults, operator)
     assert {at_fault[key] for key in earlier} == {("rows",)}
     assert {at_fault[key] for key in absent} == {("rows", "content")}
     assert len(earlier) <= len(looked_for) < len(later) / 2
-    assert read_back[0, 2] + read_back[1, 2] == 2 * len(at_fault)  # Once to promote its cell, and once to report it.
+    assert read_back[0] + read_back[1] == 2 * len(at_fault)  # Once to promote its cell, and once to report it.
 
 
 def test_a_report_reads_only_its_own_cells_losses_and_few_of_the_bodies_that_a_stall_has_lost():

@@ -6,7 +6,7 @@ not agree on who is alive.
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import partial
 from itertools import product, takewhile
@@ -54,6 +54,8 @@ class _Duty:
     """A fenced site keeps its data as it is until the operator lets it rejoin."""
     stands_aside: bool = False
     """It would only slow a switch."""
+    follows: Sequence[int] = ()
+    """The cells whose records it reads from the journal."""
 
 
 class _Other:
@@ -135,6 +137,7 @@ class Auditor:
         """By auditor."""
         for turn, duty in self._all_duties():
             self._duties[turn % len(everyone)].append(duty)
+        site.feed.keep_to(cell for duty in self._duties[self._place] for cell in duty.follows)
         self._others = [
             _Other(everyone[self._place - back], self._duties[self._place - back]) for back in range(1, len(everyone))
         ]
@@ -153,12 +156,13 @@ class Auditor:
                 for lane, n in product(LANES, range(site.config.slices))
             ]
             self._lanes += lanes
-            duties = [_Duty(lane.name, lane.run, 0.1) for lane in lanes]
+            duties = [_Duty(lane.name, lane.run, 0.1, follows=[cell.index]) for lane in lanes]
             duties += _of_cell(site, cell, publisher, self._scrubber)
             yield from ((number * cells + cell.index, duty) for number, duty in enumerate(duties))
         for index in range(caches := len(site.stores.caches)):
             turn = index * cells // caches if site.stores.caches_by_shard else index
-            yield turn, _Duty(f"evicting from {cache_node_name(index)}", partial(run_cache_node, site, index), 0.1)
+            name, cached = f"evicting from {cache_node_name(index)}", site.stores.cells_cached_at(index)
+            yield turn, _Duty(name, partial(run_cache_node, site, index), 0.1, follows=cached)
         yield from enumerate(_of_site(site, publisher), 1)
 
     async def run(self) -> None:

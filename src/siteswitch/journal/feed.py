@@ -4,19 +4,21 @@ A reader goes as fast as its quickest follower, and keeps its pages for the slow
 than any reader has kept starts one of its own, and leaves it as soon as one that is further on can serve it.
 
 It also keeps the pages above the site's watermarks. They are what a failover must go through, so it reads none again.
+
+A reader takes only the records of the process's own cells. Followers of any other share one that takes all.
 """
 
 import asyncio
 import weakref
 from collections import deque
-from collections.abc import AsyncGenerator, Callable
+from collections.abc import AsyncGenerator, Callable, Iterable
 from itertools import islice, takewhile
 
 from siteswitch.journal.client import Journal
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol import paces
 from siteswitch.protocol.journal import whole_through
-from siteswitch.protocol.keys import key_hash
+from siteswitch.protocol.keys import Cells, key_hash
 from siteswitch.protocol.ledger import Batch, Ledger
 from siteswitch.protocol.versions import Version, epoch_of, sequence_of
 from siteswitch.runtime import clock
@@ -62,7 +64,7 @@ class _Page:
         return self._parts.get(part) or self._parts.setdefault(part, Batch())
 
     def add_to(self, batch: Batch, part: int | None, mark: Version) -> None:
-        """One part's records, or with None all of them."""
+        """One part's records, or with None all that were read."""
         if own := self.whole if part is None else self._parts.get(part):
             batch.committed += [intent for intent in own.committed if intent.version > mark]
             batch.refused += [intent for intent in own.refused if intent.version > mark]
@@ -80,13 +82,14 @@ class _Reader:
         self,
         journal: Journal,
         start: Version,
+        cells: Cells | None,
         split: Callable[[Batch, Ledger], _Page],
         verified: Callable[[], Version],
         is_hurried: Callable[[], bool],
         pace_s: float,
     ) -> None:
         self._start = self.kept_after = self.read = start
-        self._journal, self._split, self._verified = journal, split, verified
+        self._journal, self.cells, self._split, self._verified = journal, cells, split, verified
         self._is_hurried, self._pace_s = is_hurried, pace_s
         self.ledger: Ledger | None = None
         self._pages = self._read_pages()
@@ -109,7 +112,7 @@ class _Reader:
 
     async def _read_pages(self) -> AsyncGenerator[_Page]:
         await asyncio.sleep(_GATHER_S)
-        self.ledger = ledger = Ledger(self._start)
+        self.ledger = ledger = Ledger(self._start, self.cells)
         stirred_at, step_at, held = clock.now(), 0.0, None
         async for batch in self._journal.follow(ledger, pace_s=self._pace_s):
             if held:
@@ -157,6 +160,11 @@ class Feed:
         self._stopped: list[_Reader] = []
         self._hurried_until = 0.0
         self._passed: Version = 0
+        self._own: Cells | None = None
+
+    def keep_to(self, cells: Iterable[int]) -> None:
+        """Those whose records this process needs while its colleagues are at work."""
+        self._own = Cells.some(cells, self._shards)
 
     def hurry(self) -> None:
         """Somebody is waiting for the watermarks."""
@@ -175,17 +183,20 @@ class Feed:
         """What is in memory of one cell's records after `since`, and a ledger that goes on from there.
 
         If it has any, it has read on to the safe version `through`, which shows that none of them has been voided.
-        The last batches, and the ledger's open intents, may have other cells' keys too.
+        The last batches may have other cells' losses too.
         """
-        able = [reader for reader in self._readers + self._stopped if reader.can_serve(since, since)]
+        alone = Cells.some([cell], self._shards)
+        able = [r for r in self._readers + self._stopped if _covers(r.cells, [cell]) and r.can_serve(since, since)]
         reader = max(able, key=lambda reader: reader.read, default=None)
         pages = [page for page in reader.pages if page.end > since] if reader else []
         if not (reader and reader.ledger and pages) or (pages[0].whole.since < since and pages[0].whole.losses):
-            return [], Ledger(since)
+            return [], Ledger(since, alone)
         verified = self._verified()
         if any(since < one.intent.version <= verified for page in pages for one in page.whole.transactions):
-            return [], Ledger(since)  # The keepers may have erased their values, which must then be of no more use.
-        ledger, past = reader.ledger.fork(since), [Batch(since=since)]
+            return [], Ledger(
+                since, alone
+            )  # The keepers may have erased their values, which must then be of no more use.
+        ledger, past = reader.ledger.fork(since, alone), [Batch(since=since)]
         for page in pages:
             if len(past[-1].committed) >= _RECALLED_WRITES:
                 past.append(Batch(since=past[-1].read))
@@ -194,15 +205,18 @@ class Feed:
         try:
             return past + [batch async for batch in self._journal.replay(ledger, through)], ledger
         except Unreachable:
-            return [], Ledger(since)
+            return [], Ledger(since, alone)
 
-    async def follow(self, mark: Version, part: int | None) -> AsyncGenerator[Batch]:
-        """Like `Journal.follow`, for one part's keys or all. A record may come twice. The caller must close it."""
+    async def follow(self, mark: Version, part: int | None, of: Iterable[int] | None = None) -> AsyncGenerator[Batch]:
+        """Like `Journal.follow`, for one part's keys, or else at least for those `of` these cells. A record may come
+        twice. The caller must close it."""
+        needed = [part % self._shards] if part is not None else range(self._shards) if of is None else of
+        cells = self._own if _covers(self._own, needed) else None
         read, lane, reader = mark, object(), None
         try:
             while True:
-                if (best := self._best_for(mark, read)) is None:
-                    best = self._start_at(read := mark)
+                if (best := self._best_for(mark, read, cells)) is None:
+                    best = self._start_at(read := mark, cells)
                 if best is not reader:
                     self._leave(reader, lane)
                     reader = best
@@ -226,21 +240,18 @@ class Feed:
         finally:
             self._leave(reader, lane)
 
-    def _best_for(self, mark: Version, read: Version) -> _Reader | None:
+    def _best_for(self, mark: Version, read: Version, cells: Cells | None) -> _Reader | None:
         """The oldest of those that are furthest on. Readers that run abreast would otherwise each keep their lanes."""
-        able = [reader for reader in self._readers if reader.can_serve(mark, read)]
+        able = [reader for reader in self._readers if reader.cells == cells and reader.can_serve(mark, read)]
         furthest = max((reader.read for reader in able), default=0)
         return next((reader for reader in able if furthest - reader.read < _ABREAST), None)
 
-    def _start_at(self, mark: Version) -> _Reader:
+    def _start_at(self, mark: Version, cells: Cells | None) -> _Reader:
         for reader in self._readers:
-            if reader.start_earlier(mark):
+            if reader.cells == cells and reader.start_earlier(mark):
                 return reader
-        self._readers.append(
-            _Reader(
-                self._journal, mark, self._split, self._verified, self._is_hurried, paces.read_every_s(self._shards)
-            )
-        )
+        pace_s = paces.read_every_s(self._shards)
+        self._readers.append(_Reader(self._journal, mark, cells, self._split, self._verified, self._is_hurried, pace_s))
         return self._readers[-1]
 
     def _leave(self, reader: _Reader | None, lane: object) -> None:
@@ -249,7 +260,7 @@ class Feed:
             if not reader.lanes:
                 self._readers.remove(reader)
                 reader.tasks.cancel()
-                if not self._readers or reader.kept_after < min(other.kept_after for other in self._readers):
+                if all(reader.kept_after < other.kept_after for other in self._readers if other.cells == reader.cells):
                     self._stopped.append(reader)
                     del self._stopped[:-_MOST_STOPPED]
                     asyncio.get_running_loop().call_later(_LINGER_S, self._forget, weakref.ref(reader))
@@ -266,6 +277,10 @@ class Feed:
             return whole_through(self._journal.state.sites[self._site].marks)
         except Unreachable:
             return 0
+
+
+def _covers(cells: Cells | None, indexes: Iterable[int]) -> bool:
+    return not cells or cells.indexes.issuperset(indexes)
 
 
 def _is_near(earlier: Version, later: Version) -> bool:

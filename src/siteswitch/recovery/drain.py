@@ -196,7 +196,7 @@ class Drain:
 
     async def _follow(self) -> None:
         self._applier = applier = self._applier or await self._begin()
-        self._ledger = Ledger(max(self._site.journal.tip.start, min(applier.marks.values())))
+        self._ledger = Ledger(max(self._site.journal.tip.start, min(applier.marks.values())), self._share.whole_cell)
         self._changed.notify()
         await applier.run(self._batches(applier), self._share, self._ledger.read, _MAX_BATCHES)
 

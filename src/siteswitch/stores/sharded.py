@@ -71,6 +71,13 @@ class Stores:
         turn, first = divmod(key_hash(key) >> 16, nodes)
         return (first, (first + 1 + turn % (nodes - 1)) % nodes) if nodes > 2 else (first,)
 
+    def cells_cached_at(self, node: int) -> Sequence[int]:
+        """Those with a key that has this node among its `cache_homes`."""
+        if not self.caches_by_shard:
+            return range(len(self.rows))
+        own = node // (each := len(self.caches_of(0)))
+        return [own] if each > 1 else [own, (own - 1) % len(self.rows)]
+
     def caches_of(self, shard: int) -> range:
         """The nodes that are the shard's own, if it has any."""
         each = len(self.caches) // len(self.rows) if self.caches_by_shard else 0

@@ -3,7 +3,7 @@
 from msgspec import Struct, field
 
 from siteswitch.protocol.journal import State, Store
-from siteswitch.protocol.keys import Key, key_hash
+from siteswitch.protocol.keys import Cells, Key, key_hash
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.versions import Version
 
@@ -22,9 +22,8 @@ class Share(Struct, frozen=True, array_like=True):
         return self.part * self.cells + self.cell
 
     @property
-    def among_several(self) -> tuple[int, int] | None:
-        """For `Read.for_cell`."""
-        return (self.cell, self.cells) if self.cells > 1 else None
+    def whole_cell(self) -> Cells | None:
+        return Cells.some([self.cell], self.cells)
 
     def has(self, key: Key) -> bool:
         whole = self.cells * self.parts

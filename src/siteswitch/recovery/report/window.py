@@ -104,7 +104,7 @@ async def read_window(
     start = max(since, min((tip.start for tip in journal.tips.values()), default=0))
     past, ledger = await site.feed.recall(start, share.cell, failover.opened)
     known, late_at = max(journal.tip.safe, failover.opened), 0.0
-    async for batch in chained(past, journal.follow(ledger, pace_s=_PACE_S, for_cell=share.among_several)):
+    async for batch in chained(past, journal.follow(ledger, pace_s=_PACE_S)):
         for intents in batches(batch.committed, _BETWEEN_PAUSES):
             for intent in intents:
                 if intent.version < failover.opened and share.has(intent.key):
