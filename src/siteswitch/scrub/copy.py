@@ -33,6 +33,7 @@ from siteswitch.replication.trust import watch
 from siteswitch.replication.trust.abandoned import Range, abandoned_ranges
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.limiter import Priority
+from siteswitch.runtime.tasks import together
 from siteswitch.scrub.bodies import Damage, compare_names, unlisted
 from siteswitch.scrub.listing import sharing
 from siteswitch.scrub.mend import can_fetch, fetch, mend
@@ -66,8 +67,8 @@ async def full_copy(site: Site, lane: Lane, shard: int, tally: Tally) -> None:
         return  # The rows come first, since they say what else there must be.
     incarnation = await watch.begin_copy(cell, lane)
     if lane == "cache":
-        for index in range(len(site.stores.caches)):
-            await site.journal.amend(Distrust(site.name, cache_name(index)))
+        homes = (node for node in range(len(site.stores.caches)) if shard in site.stores.cells_cached_at(node))
+        await together(site.journal.amend(Distrust(site.name, cache_name(node))) for node in homes)
     elif lane in cell.bodies:
         log.warning("checking all of %s's %s", shard_name(shard), lane)
         await _copy_bodies(site, cell, lane, mark, tally)
