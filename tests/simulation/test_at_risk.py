@@ -6,8 +6,8 @@ from functools import partial
 import pytest
 from steps import FILE, write
 
-from siteswitch.operations.status import listers
 from siteswitch.protocol.operations import Failover, Rejoin
+from siteswitch.site import listers
 from siteswitch_lab.simulation.application import transact
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import Layout
@@ -87,7 +87,46 @@ async def upload_a_file_that_old_pages_list(restart, world, clients, faults, ope
 
 @pytest.mark.parametrize("restart", [False, True])
 @pytest.mark.parametrize("limits", [{}, {"_RECENT": 1, "_EXACT": 1, "_PAGE": 2}], ids=["roomy", "cramped"])
-def test_the_keys_at_risk_include_pages_that_were_copied_long_ago(restart, limits, monkeypatch):
+@pytest.mark.parametrize("shards", [2, 5])
+def test_the_keys_at_risk_include_pages_that_were_copied_long_ago(restart, limits, shards, monkeypatch):
     for name, limit in limits.items():
         monkeypatch.setattr(listers, name, limit)
-    assert run_script(partial(upload_a_file_that_old_pages_list, restart), Layout(shards=2)).offences == []
+    assert run_script(partial(upload_a_file_that_old_pages_list, restart), Layout(shards=shards)).offences == []
+
+
+async def restart_while_no_census_can_end(also, world, clients, faults, operator):
+    await write(clients)
+    for page in PAGES[:5]:
+        await write(clients, page, links=(FILE,))
+    await asyncio.sleep(5)
+
+    async def no_census(label):
+        await asyncio.sleep(60 if label == "rows.linking" else 0)
+
+    world.storage.weather.hold = no_census
+    for node in (node for role in ("controller", *also) for node in world.named("east", role)):
+        world.kill(node)
+        world.start(node)
+    await asyncio.sleep(3)
+    with faults.lagging("rows", 30), faults.lagging("blobs", 30):
+        await write(clients, PAGES[5], links=(FILE,))
+        await write(clients)
+        assert await at_risk(world) == 7
+    world.storage.weather.hold = None
+
+
+@pytest.mark.parametrize("also", [(), ("auditor",)])
+def test_a_controller_of_many_cells_knows_the_risk_as_soon_as_it_has_restarted(also):
+    layout = Layout(shards=4, auditors=4, caches=4)
+    assert run_script(partial(restart_while_no_census_can_end, also), layout).offences == []
+
+
+def test_a_tally_counts_each_of_many_keys_exactly_and_never_too_few_once_it_is_full(monkeypatch):
+    monkeypatch.setattr(listers, "_EXACT", 10)
+    tally = listers._Tally()
+    for row in range(5_000):
+        tally.add([row % 1_000 * 4_099])
+    assert [tally.listing([key]) for key in (0, 999 * 4_099, 999 * 4_099 + 1)] == [5, 5, 0]
+    for _ in range(1_000):
+        tally.add([999 * 4_099])
+    assert tally.listing([999 * 4_099]) == 1_005

@@ -19,7 +19,7 @@ from siteswitch.auditor.sweep import Sweeper
 from siteswitch.journal.parcels import open_channels
 from siteswitch.protocol.journal import LANES
 from siteswitch.protocol.messages import Call
-from siteswitch.protocol.messages.auditors import Ping, StandAside, Trouble, Troubles
+from siteswitch.protocol.messages.auditors import CountListers, Doubt, Ping, StandAside, Trouble, Troubles
 from siteswitch.protocol.messages.scrubbing import Listing, Scrub, Suspect
 from siteswitch.protocol.messages.transfers import AwaitMarks, Fetch, FetchStranded, Left, WhatIsLeft
 from siteswitch.protocol.naming import cache_node_name, shard_name
@@ -34,6 +34,8 @@ from siteswitch.scrub.scrubber import Scrubber
 from siteswitch.scrub.stamps import record_stamps
 from siteswitch.site import Site
 from siteswitch.site.auditors import in_turn
+from siteswitch.site.listers import CellListers, are_left_to_auditors
+from siteswitch.site.notices import Poster
 from siteswitch.site.ownership import claim_stores
 from siteswitch.stores.cell import Cell
 
@@ -131,6 +133,8 @@ class Auditor:
         everyone = in_turn(site.config, site.name)
         self._place = everyone.index(name)
         self._sender, self._scrubber = Sender(site), Scrubber(site)
+        self._poster = Poster(site)
+        self._listers = [CellListers(site, cell.index) for cell in site.stores.cells]
         self._lanes: list[Follower] = []
         self._watches = [{s: body_stores.BodyWatch(site, cell, s) for s in cell.bodies} for cell in site.stores.cells]
         self._duties: list[list[_Duty]] = [[] for _ in everyone]
@@ -151,6 +155,9 @@ class Auditor:
         for cell in site.stores.cells:
             for store, body_watch in self._watches[cell.index].items():
                 yield cell.index, _Duty(f"watching the {store} of {shard_name(cell.index)}", body_watch.run, 0.2)
+            if are_left_to_auditors(site):
+                name = f"counting the rows that list keys in {shard_name(cell.index)}"
+                yield cell.index, _Duty(name, self._listers[cell.index].run, 1, follows=[cell.index])
             lanes = [
                 Follower(site, site.feed, full_copy, lane, cell.index, n)
                 for lane, n in product(LANES, range(site.config.slices))
@@ -188,6 +195,10 @@ class Auditor:
             return await marks_at(self._site, self._site.stores.cells[call.cell], call, self._watches[call.cell])
         if isinstance(call, Suspect | Listing | Scrub):
             return await self._scrubber.handle(call)
+        if isinstance(call, CountListers):
+            return await self._listers[call.cell].answer(call)
+        if isinstance(call, Doubt):
+            return await self._poster.answer(call)
         if isinstance(call, WhatIsLeft):
             return self._left()
         if isinstance(call, StandAside):

@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 from array import array
 from collections import Counter, deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from functools import cache, partial
 from itertools import chain
 
@@ -19,12 +19,12 @@ from siteswitch.operations.jobs import Jobs
 from siteswitch.operations.peer import why_stuck
 from siteswitch.operations.run import notable, site_running
 from siteswitch.operations.status.cells import Cells
-from siteswitch.operations.status.listers import Listers, Put
+from siteswitch.operations.status.listing_rows import ListingRows
 from siteswitch.operations.status.survey import Survey
 from siteswitch.protocol import quorum
 from siteswitch.protocol.cases import SiteStatus, Status, StoreLag
 from siteswitch.protocol.journal import DURABLE, STORES, Carriage, Intent, Lane, State, Store, whole_through
-from siteswitch.protocol.keys import key_hash
+from siteswitch.protocol.keys import Key, key_hash
 from siteswitch.protocol.ledger import Batch, Ledger
 from siteswitch.protocol.messages.transfers import Copied, Left
 from siteswitch.protocol.operations import Operation
@@ -60,13 +60,12 @@ def _hash(stores: Stores, intent: Intent) -> int:
     """It is odd for a write whose data is in the journal. The standby may trail by that, but no failover loses it,
     unless the writer is alone with the journal. Half of it, divided by the number of cells, leaves the key's cell.
     The quotient ends in its `key_hash`."""
+    return _name(stores, intent.key) << 1 | (intent.carriage >= Carriage.CARRIED)
+
+
+def _name(stores: Stores, key: Key) -> int:
     cells = len(stores.cells)
-    name = hash(intent.key) % (_HALVES // cells // _LISTED) * _LISTED + key_hash(intent.key)
-    return (name * cells + stores.shard_index(intent.key)) << 1 | (intent.carriage >= Carriage.CARRIED)
-
-
-def _listing(stores: Stores, writes: list[Intent]) -> Iterator[tuple[int, Put]]:
-    return ((_hash(stores, put) >> 1, (put.version, put.lists)) for put in writes if put.lists)
+    return (hash(key) % (_HALVES // cells // _LISTED) * _LISTED + key_hash(key)) * cells + stores.shard_index(key)
 
 
 class _Backlog:
@@ -154,7 +153,7 @@ class Observer:
         self.jobs = Jobs()
         self._cells = {name: Cells(site, name) for name in site.config.sites}
         self._backlogs: dict[str, dict[Store, _Backlog]] = {}
-        self._ledger, self._listers = Ledger(0), Listers(site, 0)
+        self._ledger, self._listers = Ledger(0), ListingRows(site, 0)
         self._flaws: dict[str, str] = {}
         """What each site's adopted tables and buckets were last known to lack."""
         self._troubles: dict[str, str] = {}
@@ -234,8 +233,8 @@ class Observer:
         self._backlogs = {
             site: {store: _Backlog(store, self._site.stores, self._ledger.read) for store in STORES} for site in sites
         }
-        self._listers = Listers(self._site, self._ledger.read)
-        await first_to_end([self._read(), repeat("counting the rows that list keys", self._listers.take_census, 0.2)])
+        self._listers = ListingRows(self._site, self._ledger.read)
+        await first_to_end([self._read(), self._listers.run()])
 
     async def _read(self) -> None:
         async for batch in self._journal.follow(self._ledger, pace_s=0.1):
@@ -244,7 +243,7 @@ class Observer:
             if puts := [i.carriage >= Carriage.CARRIED for i in batch.committed if not (i.deleted or i.basis)]:
                 self._puts.append((batch.elapsed_ms, len(puts), sum(puts)))
             writes = _writes_of(batch, max((tip.delivered_through for tip in self._journal.tips.values()), default=0))
-            self._listers.add(_listing(self._site.stores, writes))
+            self._listers.add(writes, batch.read)
             for store in STORES:
                 intents = [self._as_carried(intent) for intent in writes if _concerns(intent, store)]
                 for backlogs in self._backlogs.values():
@@ -319,7 +318,7 @@ class Observer:
             at_risk = {key >> 1 for store in DURABLE for key in keys(standby, store) if key % 2 == 0 or state.alone}
             spilled = max(self._backlogs[standby][store].spilled(carried_too=state.alone) for store in DURABLE)
             hashes = None if spilled else {key // len(site.stores.cells) % _LISTED for key in at_risk}
-            listers = self._listers.count(hashes, dict(_listing(site.stores, latest or [])), at_risk.__contains__)
+            listers = await self._listers.count(hashes, latest or [], lambda key: _name(site.stores, key) in at_risk)
             status.at_risk_keys = None if listers is None else len(at_risk) + spilled + listers
         return status
 
