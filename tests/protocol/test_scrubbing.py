@@ -96,7 +96,7 @@ async def test_children_give_each_page_its_own_tokens_though_they_die(monkeypatc
     assert all([await child.wait() for child in children])
 
 
-@pytest.mark.parametrize(("page_s", "least", "most"), [(lambda _: 10, 20, 24), (lambda width: 10 * width, 3, 10)])
+@pytest.mark.parametrize(("page_s", "least", "most"), [(lambda _: 10, 15, 16), (lambda width: 10 * width, 3, 10)])
 async def test_a_listing_widens_again_on_a_cold_disk_but_not_when_its_own_requests_queue(
     monkeypatch, page_s, least, most
 ):

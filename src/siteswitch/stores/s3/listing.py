@@ -26,8 +26,8 @@ T = TypeVar("T")
 PAGE = 1000
 END = "\U0010ffff"
 _PAST_OURS = f"{PREFIX}~"
-_LEAST_AT_ONCE, _MOST_AT_ONCE, _STEP = 3.0, 24.0, 0.1
-_QUEUING = 2.4
+_LEAST_AT_ONCE, _MOST_AT_ONCE, _STEP = 3.0, 16.0, 0.1
+_QUEUING = 1.8
 """A store whose pages take so many times their best has no use for more requests, and its readers wait behind them."""
 _RELEARNT_AFTER = 20
 """Pages that stay slow while the fewest are asked for are not queuing behind ours. They may be on a cold disk."""
