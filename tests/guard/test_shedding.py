@@ -98,7 +98,8 @@ async def test_only_a_process_that_is_kept_from_running_asks_to_be_passed_over(
 ):
     monkeypatch.setattr(turns, "time", SimpleNamespace(process_time=clock.now if busy else float))
     monkeypatch.setattr(turns, "asyncio", SimpleNamespace(sleep=lambda _: asyncio.sleep(0, skip(stops_s.pop()))))
-    front, stops_s = Waiting(SimpleNamespace(readable=lambda: True, filled=lambda: True), "east"), list(stops_s)
+    guard = SimpleNamespace(readable=lambda: True, filled=lambda: True, is_warm=lambda: True)
+    front, stops_s = Waiting(guard, "east"), list(stops_s)
 
     async def status(path):
         return (await front.answer(make_mocked_request("GET", path))).status
@@ -108,6 +109,8 @@ async def test_only_a_process_that_is_kept_from_running_asks_to_be_passed_over(
     assert (await status("/serving?prompt"), await status("/serving")) == (503 if starved else 200, 200)
     skip(2.1)
     assert await status("/serving?prompt") == 200
+    guard.is_warm = lambda: False
+    assert (await status("/serving?prompt"), await status("/serving")) == (503, 200)
 
 
 class Waiting(Front):

@@ -468,7 +468,7 @@ async def fill(world, name, share, seconds=10):
 
     guard = world.services[name]
     await world.ask(name, work(), seconds)
-    assert guard.filled()
+    assert guard.filled() and guard.is_warm()
 
 
 LAYOUTS = {

@@ -60,8 +60,10 @@ async def fill_beside(store, world, clients, faults, operator):
     guard = world.services[WEB]
     silence(world, store)
     await world.ask(WEB, fill(), 40)
-    assert guard.filled()
+    assert guard.filled() and not guard.is_warm()
     silence(world)
+    await asyncio.sleep(25)
+    assert guard.is_warm()
 
 
 def test_reads_do_not_queue_behind_a_silent_database():

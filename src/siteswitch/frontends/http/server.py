@@ -158,6 +158,8 @@ class Front(ABC):
         if asked == "serving":  # Held keys need no store but the cache, so this stays true when a database dies.
             if not (self.guard.readable() and self.guard.filled()):
                 raise Problem(503, f"{self.site} is cut off or has not rejoined, or this process is starting.")
+            if "prompt" in request.query and not self.guard.is_warm():
+                raise Problem(503, "A store has kept this process from filling its memory, so its reads would be slow.")
             return web.Response(text=f"{self.site} is serving.\n", headers={"Cache-Control": "no-store"})
         if asked == "writable" and "site" in request.query and self.guard.writable():  # Whatever its stores do.
             return web.Response(text=f"{self.site} is the writer.\n", headers={"Cache-Control": "no-store"})

@@ -39,6 +39,7 @@ _PATIENCE_S = 30.0
 """How long the first pass waits for a store that brings it no further."""
 _INSIST_S = 24.0
 """It passes over that store's keys somewhat sooner, to go on with the others before its patience ends."""
+_COLD_SHARE = 0.25
 _AGAIN_S = 0.25
 _KEYS_PER_S = 1000
 _GATHERED_S = 5.0
@@ -66,6 +67,9 @@ class Filler:
         self._renders, self._fetched = bool(site.config.kinds[kind].render), 0
         self._first_links_read = asyncio.Event()
         self.filled = False
+        self.is_warm = False
+        """It holds most of its share. One that has only lost patience would send its reads on to a failing store."""
+        self._scanned = self._passed_over = 0
         reader.freshness.favour(share.cell, Renewer(site, lease, reader.freshness, reader.loader, share.cell).confirm)
         site.tasks.spawn(self._watch())
         site.tasks.spawn(repeat(f"filling with keys of kind {kind}", self._pass, _BETWEEN_PASSES_S))
@@ -74,12 +78,13 @@ class Filler:
     async def _pass(self) -> None:
         if self.filled:
             await self._renew()
+            self.is_warm = True
             return
         await each_streamed(self._pages(_FIRST_PAGE), lambda page: self._insist(*page), _FIRST_PAGES_AT_ONCE)
         self._advanced_at = clock.now()
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(self._first_links_read.wait(), _FIRST_LINKS_S)
-        self.filled = True
+        self.filled, self.is_warm = True, self._passed_over <= _COLD_SHARE * self._scanned
 
     async def _renew(self) -> None:
         """Edited keys are gathered, since each load asks every shard that has a key which they list."""
@@ -128,12 +133,13 @@ class Filler:
     async def _insist(self, drops: int, heads: list[Head]) -> None:
         """Stores that start with this process need a moment. One that stays down must not keep it from serving."""
         await self._reader.freshness.hear_all([head.key for head in heads[:_MANY]])  # Or old notices would seem new.
-        again = False
+        again, self._scanned = False, self._scanned + len(heads)
         while left := await self._bring(drops, await self._stale(heads)):
             if not self._stuck_since or (again and len(left) < len(heads)):
                 self._stuck_since = clock.now()
             if not self._is_patient():
                 counting.UNFILLED.inc(len(left))
+                self._passed_over += len(left)
                 return
             heads, again = [head for head in heads if head.key in left], True
             await asyncio.sleep(_AGAIN_S)
