@@ -70,7 +70,7 @@ async def _tell(site: Site, notice: Notice, at: str) -> None:
     if len(lacking) > _FEW_NODES and at == site.name:
         with contextlib.suppress(Unreachable):
             for name in site.auditors[at].able(_POSTERS_TURN)[:1]:
-                answer = await site.network.call(name, Doubt(notice.hashes, _nodes_of(site)), _WAIT_S / 2)
+                answer = await site.auditors[at].call(name, Doubt(notice.hashes, _nodes_of(site)), _WAIT_S / 2)
                 lacking = lacking if answer is None else answer
     await _post(site, notice, at, lacking, max(began + _WAIT_S - clock.now(), _WAIT_S / 2))
 

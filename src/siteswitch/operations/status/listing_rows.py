@@ -57,6 +57,6 @@ class ListingRows:
         for place in (site.name, site.peer_name):
             for name in site.auditors[place].able(call.cell)[:2]:
                 with contextlib.suppress(*FAULTS):
-                    if answer := await site.network.call(name, call, _ANSWER_S):
+                    if answer := await site.auditors[place].call(name, call, _ANSWER_S):
                         return answer
         return None
