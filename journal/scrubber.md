@@ -56,7 +56,7 @@ One request at a time would have missed the target, since the store and the audi
 where its names lie, and a sample from the rows would have tied the adapter to them. Instead a listing hands the far part of its range to an idle
 one, cutting one character above the prefix that its last page had in common. That cost 408 pages for 400.
 
-`scrubber/costs.py`, with no store. Each change is by itself.
+A script that has since [been replaced](quick-comparison.md), with no store. Each change is by itself.
 
 | | Before | After |
 | --- | --- | --- |
