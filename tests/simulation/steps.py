@@ -79,7 +79,7 @@ def beneath_the_loss(world, site, key):
     return (head := stores.shard(key).head(key)) and stores.is_whole(head) and head.version
 
 
-async def refuse(*_):
+async def refuse(*_, **__):
     raise StoreError
 
 
