@@ -26,6 +26,7 @@ typedef Write {
     bool retried;
     bool parcel;   /* is safe */
     bool early;
+    byte epoch;    /* the failovers before its intent */
     bool stray;    /* a copy of an intent, whose version no guard was told */
     mtype verdict = none;
     bool resent;
@@ -87,6 +88,7 @@ inline check() {
 
 /* The guard has filled in the write. The scribe says whether it is early. */
 inline intend(carried) {
+    w[last].epoch = failovers;
     w[last].early = carried && !w[last].deletes;
 #ifndef CONDITIONAL_PUT_EARLY
     w[last].early = w[last].early && !w[last].conditional;
@@ -175,10 +177,18 @@ inline decide() {
     }
 }
 
+/* A relay sends a parcel without asking the scribe, and outlives its term. So the parcel may become safe after its put's
+   verdict and outcome, and only the keepers' promises stop it. */
+#ifdef KEPT_AFTER_THE_SEAL
+#define UNSEALED(i) true
+#else
+#define UNSEALED(i) (w[i].epoch == failovers)
+#endif
+
 #define MAY_RETRY(i) (!w[i].retried && (KEYED || TOLD_REFUSED(i)))
 #define STEPS(i) \
-    :: d_step { !deciding && i <= last && w[i].fate == none && w[i].verdict == none && w[i].early && !w[i].parcel; \
-                w[i].parcel = true } \
+    :: d_step { !deciding && i <= last && w[i].early && !w[i].stray && !w[i].parcel && UNSEALED(i); \
+                w[i].parcel = true; check(); skip } \
     :: d_step { !deciding && i <= last && w[i].fate == none && w[i].verdict == none; judge(i); check(); skip } \
     :: d_step { !deciding && i <= last && w[i].fate == none && w[i].verdict == none; w[i].verdict = fails } \
     :: d_step { !deciding && i <= last && w[i].fate == none && w[i].verdict != none; \

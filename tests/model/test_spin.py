@@ -54,6 +54,7 @@ BROKEN = [
     ("carried", "OPEN_PUT_NOT_APPLIED"),
     ("carried", "PUT_NOT_OVERRULED"),
     ("carried", "PARCEL_SENT_WITH_THE_INTENT"),
+    ("carried", "KEPT_AFTER_THE_SEAL"),
     ("epochs", "NO_SEAL"),
     ("epochs", "PROMISED_TWICE"),
     ("epochs", "ONE_PROMISE_IS_ENOUGH"),

@@ -11,6 +11,8 @@ LATE_S = 0.5
 """Beyond the round trip. A put waits no longer than this for its parcel."""
 _ON_TIME_S = 0.05
 _MOST_BYTES, _LEAST_BYTES = 16 << 20, 4 << 10
+_LEAST_SHARE_BYTES = 4 << 20
+"""One sender of many may still get a few of the largest puts at once."""
 _CALM_S = 5.0
 _CREEP = 0.02
 """The shortest round trip is forgotten by so many seconds a second, in case the route has changed."""
@@ -24,8 +26,9 @@ class Shipment(NamedTuple):
 
 
 class Budget:
-    def __init__(self) -> None:
-        self.limit = _MOST_BYTES
+    def __init__(self, senders: int = 1) -> None:
+        """Of one of so many that share the link."""
+        self.limit = self._most_bytes = max(_MOST_BYTES // senders, _LEAST_SHARE_BYTES)
         self._in_flight: list[Shipment] = []
         self._bytes = 0
         self._round_trip_s, self._measured_at = math.inf, 0.0
@@ -57,7 +60,7 @@ class Budget:
             self.limit, self._tight_at = max(_LEAST_BYTES, min(self.limit, int(shipment.ahead * due_s / took_s))), now
         elif took_s <= due_s:
             calm = now - self._tight_at > _CALM_S
-            self.limit = _MOST_BYTES if calm else min(_MOST_BYTES, self.limit + shipment.size // 2)
+            self.limit = self._most_bytes if calm else min(self._most_bytes, self.limit + shipment.size // 2)
 
     @property
     def _base_s(self) -> float:

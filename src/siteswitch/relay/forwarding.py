@@ -15,6 +15,7 @@ from siteswitch.protocol.leases import Holder
 from siteswitch.protocol.messages.parcels import Ship, as_one, bytes_in
 from siteswitch.protocol.messages.scribes import Admitted, Confirm, Intend, Settle
 from siteswitch.protocol.versions import Version
+from siteswitch.relay.shipping import Sender
 from siteswitch.runtime.batcher import Batcher, Beat
 from siteswitch.site import Site
 
@@ -22,8 +23,8 @@ _CALL_S = 3.0
 
 
 class Forwarder:
-    def __init__(self, site: Site, holder: Holder) -> None:
-        self._site, self._holder = site, holder
+    def __init__(self, site: Site, holder: Holder, sender: Sender) -> None:
+        self._site, self._holder, self._sender = site, holder, sender
         self._scribes = list(site.config.places[site.name].scribes)
         beat = Beat(beat_s := paces.beat_s(len(site.config.places[site.name].relays)))
         self._bare, self._carried = (
@@ -43,9 +44,8 @@ class Forwarder:
         return await self._parcels.submit(call)
 
     async def _ship(self, calls: list[Ship]) -> Sequence[list[Carriage | None] | None]:
-        shipped = None
-        with suppress(Unreachable):
-            shipped = await self._site.network.call(self._in_office() or self._scribes[0], as_one(calls), _CALL_S)
+        state, scribe = self._holder.state, self._in_office() or self._scribes[0]
+        shipped = await self._sender.ship(as_one(calls), scribe, state) if state else None
         bounds = accumulate((len(call.parcels) for call in calls), initial=0)
         return [shipped and shipped[start:end] for start, end in pairwise(bounds)]
 

@@ -1,4 +1,4 @@
-"""A relay passes one read lease on to many guards, and their intents on to the scribe."""
+"""A relay passes one read lease on to many guards, their intents to the scribe, and their parcels to the keepers."""
 
 import asyncio
 import math
@@ -16,6 +16,7 @@ from siteswitch.protocol.messages.parcels import Ship
 from siteswitch.protocol.messages.relays import AwaitReaders
 from siteswitch.protocol.messages.scribes import Confirm, Intend, Settle
 from siteswitch.relay.forwarding import Forwarder
+from siteswitch.relay.shipping import Sender
 from siteswitch.runtime import clock
 from siteswitch.runtime.retry import repeat
 from siteswitch.runtime.tasks import Signal
@@ -34,7 +35,8 @@ class Relay:
         self._keepers = KeeperLink(
             site, f"{name} {secrets.token_hex(8)}", self._holder, self._note, lambda: self._sublessor.seen(clock.now())
         )
-        self._forwarder = Forwarder(site, self._holder)
+        self._sender = Sender(site, name)
+        self._forwarder = Forwarder(site, self._holder, self._sender)
         self._stirred = asyncio.Event()
         self._round = 0
         self._next_round = Signal()
@@ -42,6 +44,7 @@ class Relay:
     async def run(self) -> None:
         try:
             self._keepers.start()
+            self._site.tasks.spawn(self._sender.keep_ready())
             self._site.tasks.spawn(repeat("outwaiting silent guards", self._outwait, _ROUND_S))
             await repeat("answering guards", self._answer_all, _ROUND_S)
         finally:

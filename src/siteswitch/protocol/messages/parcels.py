@@ -31,6 +31,20 @@ def as_one(calls: list[Ship]) -> Ship:
     return Ship([one for call in calls for one in call.parcels], {v: p for call in calls for v, p in call.pins.items()})
 
 
+class Shipping(Call[list[Carriage | None] | None]):
+    """`Ship`, from a relay that sends these puts' parcels to the keepers itself. They are all of one epoch."""
+
+    versions: tuple[Version, ...]
+    pins: dict[Version, list[Version]]
+
+
+class Delivered(Call[None]):
+    """What came of a `Shipping`: the keepers that have all of its parcels on disk. No others are waited for."""
+
+    versions: tuple[Version, ...]
+    holders: list[str]
+
+
 class Keep(Call[list[str]]):
     """To a keeper. The reply names those that have the parcels on disk."""
 
