@@ -37,3 +37,8 @@ An auditor whose network is slow, and whose processor is not, is still not passe
 - Our first test made the rows lag by 2 s, which also delays copies. It failed with the fix and without.
 - The benchmark first woke a frozen auditor and then checked the failover's report. The auditor stored three bodies that it had in hand, and the checker called their lines false alarms.
 - Its slow nodes were [stopped for too long](database-takeover.md#what-we-got-wrong) in these runs. The tests in the simulator have exact stops.
+
+## Neighbours that decline together
+
+On forty thin machines, three neighbours declined during one report. All three cells went to the fourth, and ended after 11, 16 and 18 s, where the other 37 took 8. A caller now gives such a cell to the least burdened of the next three auditors.
+The simulator shows the spread. It has not been timed on those machines.

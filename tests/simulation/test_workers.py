@@ -167,3 +167,24 @@ async def repair_as_the_other_controller_restarts(world, clients, faults, operat
 
 def test_a_site_whose_controller_is_only_restarting_is_not_given_up_on():
     assert run_script(repair_as_the_other_controller_restarts, Layout()).offences == []
+
+
+async def report_without_three_neighbours(world, clients, faults, operator):
+    async def noting(node, message, timeout_s):
+        if isinstance(message, Work) and isinstance(message.task, Report):
+            if (number := int(node.rpartition("-")[2])) < 3:
+                await asyncio.sleep(0.5 + 0.1 * number)
+                raise Unreachable("it gets hardly any time to run")
+            reporters[message.share.cell] = node
+            await asyncio.sleep(2 * (message.share.cell < 3))
+        return await call(node, message, timeout_s)
+
+    await asyncio.sleep(3)
+    call, world.network.call, reporters = world.network.call, noting, {}
+    assert (await operator.order(Failover("west"))).complete
+    world.network.call = call
+    assert len({reporters[cell] for cell in range(3)}) == 3
+
+
+def test_the_cells_of_auditors_that_are_passed_over_together_go_to_different_ones():
+    assert run_script(report_without_three_neighbours, Layout(shards=6, auditors=6)).offences == []

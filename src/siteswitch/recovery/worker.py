@@ -6,6 +6,7 @@ Any auditor can work for any cell. If none answers, the caller does the work its
 import asyncio
 import logging
 import secrets
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -88,6 +89,8 @@ class Workers:
         """The caller `takes_a_share` only of a site's single cell, where it is one more core beside very few."""
         self._site, self._here = site, CellWorker(site)
         self._auditors = Auditors(site, site.name, _PASSED_OVER_S)
+        self._at_work = Counter[str]()
+        """How many of this caller's attempts each auditor has."""
         self._takes_a_share = takes_a_share and len(site.stores.cells) == 1
 
     def shares(self, cell: int) -> list[Share]:
@@ -98,10 +101,17 @@ class Workers:
         """One attempt, to its end. After a fault, the next passes over an auditor that did not answer."""
         call = Work(attempt or new_attempt(), share, task)
         is_own = self._takes_a_share and share.part == len(self._auditors)
-        auditor = "" if is_own else await self._auditors.choose(share.turn)
+        auditor = "" if is_own else await self._auditors.choose(share.turn, self._at_work.__getitem__)
+        self._at_work[auditor] += 1
+        try:
+            return await self._follow(auditor, call, hear)
+        finally:
+            self._at_work[auditor] -= 1
+
+    async def _follow(self, auditor: str, call: Work, hear: Callable[[Tally], object]) -> Tally:
         while True:
             tally = await (self._auditors.call(auditor, call, _ANSWER_S) if auditor else self._here.handle(call))
-            if isinstance(task, Repair):
+            if isinstance(call.task, Repair):
                 self._site.repaired_at = clock.now()
             hear(tally)
             if tally.finished:

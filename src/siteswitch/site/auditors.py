@@ -5,6 +5,7 @@ pass over an auditor that has lately given no answer, or that has declined becau
 """
 
 import logging
+from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING
 
 from siteswitch.config import Config
@@ -45,11 +46,19 @@ class Auditors:
         names = in_turn(self._site.config, self._place, turn)
         return [name for name in names if not self._breakers[name].is_open][:_TRIED]
 
-    async def choose(self, turn: int) -> str:
-        """For work of many calls at this site: the first that answers a ping at once. Empty if none does."""
+    async def choose(self, turn: int, burden: Callable[[str], int] = lambda _: 0) -> str:
+        """For work of many calls at this site: the first that answers a ping at once. Empty if none does.
+
+        Neighbours that are passed over together have the same successors, so their work goes to the least burdened.
+        """
         able = self.able(turn)
-        ready = await self._site.journal.ask(Ping(), _PING_S, lambda ready: able[0] in ready, able) if able else {}
-        return next((name for name in able if name in ready), "")
+        own = in_turn(self._site.config, self._place, turn)[:1]
+
+        def best(names: Iterable[str]) -> str:
+            return min(names, key=lambda name: -1 if name in own else burden(name), default="")
+
+        ready = await self._site.journal.ask(Ping(), _PING_S, lambda ready: best(able) in ready, able) if able else {}
+        return best(name for name in able if name in ready)
 
     async def call(self, name: str, call: Call[Reply], timeout_s: float, final: tuple[type[Failed], ...] = ()) -> Reply:
         """A `final` failure is not the auditor's fault, and another would only meet it too."""
