@@ -459,7 +459,7 @@ async def edit_what_a_cell_holds(world, clients, faults, operator):
     await clients.read(PAGE, "east")
 
 
-async def fill(world, name, share, seconds=10):
+async def fill(world, name, share, seconds=10, *, warm=True):
     async def work():
         guard.keep_filled("page", AS_FOUND, share)
         assert await guard.problems("read")
@@ -468,7 +468,7 @@ async def fill(world, name, share, seconds=10):
 
     guard = world.services[name]
     await world.ask(name, work(), seconds)
-    assert guard.filled() and guard.is_warm()
+    assert guard.filled() and guard.is_warm() == warm
 
 
 LAYOUTS = {
@@ -717,7 +717,7 @@ async def fill_beside_a_dead_store(world, clients, faults, operator):
     await asyncio.sleep(1)
     [content] = world.storage.sites["east"].servers["content"]
     content.down += 1
-    await fill(world, "east-web-0", Share(0), 40)
+    await fill(world, "east-web-0", Share(0), 40, warm=False)
     content.down -= 1
 
 
