@@ -82,11 +82,13 @@ The 40 ms above the bound are the last drain, and the first entry's batching.
 
 ### The writer's queue
 
-A fence waits for the commits under way, and blocks new ones. One took 3.8 s after a prediction of 0.3, because the prediction looked only at the new site. Each round now brings the age of the eighth-oldest open write of any one shard, and the switch takes that for part of its pause.
+A fence waits for the commits under way, and blocks new ones. One took 3.8 s after a prediction of 0.3, because the prediction looked only at the new site. Each round now brings the age of the eighth-oldest open write of any one shard, and the switch waits up to 4 s for that to fall under 0.5 s.
+We first counted that age as part of the predicted pause. On forty thin cells with carried puts, two switches then took 51 s. In the first, rounds took 0.25 to 0.7 s, the prediction stayed at 1.6 s, and the fence itself took 0.4 s.
+We infer that one shard had a standing queue in front of its database, which no fence waits for. An intent's age cannot say where its queue is.
 The oldest alone would have let one frozen process hold up a switch.
 
 Settling an intent closes the same gate, and the scribe did so for every write that a queue had kept for 3 s. While slow writes to that shard are still committing, it now waits for 10 s. A switch's rounds settle one batch of large uploads at a time, where four could wait at once.
-These were shown only in the simulator.
+Their gains were shown only in the simulator.
 
 The four expected failures in tests/protocol/test_moves.py ask for a fence at the first round of 0.2 s or more. We left them: that is a last drain of 0.12 s, and so a gap of about 0.25.
 

@@ -41,6 +41,10 @@ def test_it_waits_for_a_queue_at_the_writer_to_end():
     assert fenced_after([*queued, *steady(0.15)]) == pytest.approx(3.15)
 
 
+def test_it_waits_only_a_few_seconds_for_a_queue_that_stands():
+    assert 4 < fenced_after([replace(one, queue_s=1.7) for one in steady(0.15)]) < 4.5
+
+
 def test_it_goes_on_while_rounds_shrink():
     assert fenced_after([Round(seconds, 0, 0, 0, 0) for seconds in (8, 4, 2, 1, 0.5, 0.25, 0.125)]) == 15.875
 

@@ -8,6 +8,7 @@ from steps import FILE, PAGE, write
 
 from siteswitch.protocol.journal import Fate
 from siteswitch.protocol.operations import Switch
+from siteswitch.scribe import yielding
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
@@ -79,7 +80,7 @@ def test_a_shard_that_could_not_be_fenced_pauses_no_other():
     assert run_script(hang_one_of_the_writers_shards, CELLS, 0).offences == []
 
 
-async def write_as_it_fences(world, clients, faults, operator):
+async def write_at_the_last_moment(world, clients, operator):
     await asyncio.sleep(4)
     await write(clients, PAGE)
     fencing = asyncio.Event()
@@ -87,7 +88,23 @@ async def write_as_it_fences(world, clients, faults, operator):
     switch = asyncio.create_task(operator.order(Switch("west")))
     await fencing.wait()
     delete = asyncio.create_task(clients.write(replace(clients.new_put(PAGE), deleted=True), "east"))
-    put = await clients.write(clients.new_put(FILE), "east")
+    return await clients.write(clients.new_put(FILE), "east"), delete, switch
+
+
+async def finish_as_it_fences(world, clients, faults, operator):
+    put, delete, switch = await write_at_the_last_moment(world, clients, operator)
+    assert (put.outcome, (await delete).outcome) == ("acknowledged", "acknowledged")
+    assert (await switch).write_pause_seconds < 0.16
+    assert (await clients.read(FILE, "west")).found.version == put.version
+    assert (await clients.read(PAGE, "west")).outcome == "absent"
+
+
+def test_writes_that_were_admitted_finish_before_the_fence():
+    assert run_script(finish_as_it_fences, CELLS, 0).offences == []
+
+
+async def write_as_it_fences(world, clients, faults, operator):
+    put, delete, switch = await write_at_the_last_moment(world, clients, operator)
     assert (put.outcome, put.end - put.start < 0.06) == ("refused", True)
     assert (await delete).outcome == "refused"
     for place in ("east", "witness"):
@@ -97,7 +114,8 @@ async def write_as_it_fences(world, clients, faults, operator):
     assert (await clients.read(PAGE, "west")).outcome == "found"
 
 
-def test_writes_whose_intents_are_not_safe_yet_are_sent_on_and_a_delete_only_once_that_is_safe():
+def test_writes_whose_intents_are_not_safe_yet_are_sent_on_and_a_delete_only_once_that_is_safe(monkeypatch):
+    monkeypatch.setattr(yielding, "_let_finish", lambda *_: asyncio.sleep(0))  # As when their time has run out.
     assert run_script(write_as_it_fences, Layout(), 0).offences == []
 
 

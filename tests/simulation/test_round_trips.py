@@ -80,7 +80,7 @@ async def switch_past_a_queue(world, clients, faults, operator):
     closings = delay_commits(world, 2.5)
     await asyncio.sleep(3)
     switching = asyncio.create_task(operator.order(Switch("west")))
-    await asyncio.sleep(6)
+    await asyncio.sleep(4)
     world.events.reach("waited" if world.state().epoch == epoch else "fenced")
     world.events.reach("left open" if not closings else "closed")
     world.storage.weather.hold = None

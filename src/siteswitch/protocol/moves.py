@@ -30,6 +30,7 @@ HUNG_S = 20.0
 _QUICK_S = 0.08
 """Accepted at once. What is accepted then doubles in this time, or sooner under a short drain timeout:"""
 _DOUBLING_S = 0.75
+_QUEUE_S, _QUEUE_AWAITED_S = 0.5, 4.0
 _MARGIN = 1.5
 _LAST_CHANCE = 0.9
 """The share of the drain timeout from which any pause that fits is accepted."""
@@ -112,16 +113,16 @@ class Round:
     """At its end: those that have committed since."""
     bytes_left: int
     queue_s: float = 0
-    """The age of the writer's longest queue at its beginning, which includes a round trip. The fence would join it."""
+    """The age of the writer's longest queue at its beginning, which includes a round trip."""
 
 
 class Approach:
     def __init__(self, drain_timeout_s: float) -> None:
         self._timeout_s = drain_timeout_s
         self._keys_per_s, self._bytes_per_s = map(float, _ASSUMED)
-        self._before_s = self._short_since_s = math.inf
+        self._before_s = self._short_since_s = self._queued_since_s = math.inf
         self.predicted_s = math.inf
-        """How long it would take to fence, or to drain the rest."""
+        """How long the rest would take to drain after a fence."""
         self.is_late = False
 
     def may_fence(self, last: Round, waited_s: float, budget_s: float, round_trip_s: float) -> bool:
@@ -131,17 +132,26 @@ class Approach:
         # A round begins by asking the old site where the journal ends, so the rest of it rehearses the last drain.
         lag_s = last.seconds - round_trip_s
         left_s = max(last.keys_left / self._keys_per_s, last.bytes_left / self._bytes_per_s)
-        self.predicted_s = max(lag_s, left_s, last.queue_s - round_trip_s)
+        self.predicted_s = max(lag_s, left_s)
         shrinking, self._before_s = lag_s < 0.8 * self._before_s, lag_s
         late = min(1.0, waited_s / (_LAST_CHANCE * self._timeout_s))
         self.is_late = late == 1
         if max(_MARGIN * (self.predicted_s + round_trip_s), 2 * round_trip_s) > budget_s:
+            return False
+        if self._awaits_a_queue(last.queue_s - round_trip_s, waited_s) and not self.is_late:
             return False
         if self.is_long:
             return (self.is_late or not shrinking) and self.predicted_s <= SHORT_S + budget_s * late**2
         self._short_since_s = min(self._short_since_s, waited_s)
         doublings = (waited_s - self._short_since_s) / min(_DOUBLING_S, self._timeout_s / 20)
         return self.is_late or self.predicted_s <= _QUICK_S * 2 ** min(doublings, 10)
+
+    def _awaits_a_queue(self, queue_s: float, waited_s: float) -> bool:
+        """A fence would join one at a database. But its age does not say where it is, and some never end."""
+        if queue_s <= _QUEUE_S:
+            return False
+        self._queued_since_s = min(self._queued_since_s, waited_s)
+        return waited_s - self._queued_since_s < _QUEUE_AWAITED_S
 
     @property
     def is_long(self) -> bool:
