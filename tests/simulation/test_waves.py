@@ -14,6 +14,7 @@ from siteswitch.protocol import writing
 from siteswitch.protocol.journal import Fate
 from siteswitch.protocol.keys import key_hash
 from siteswitch.protocol.messages import Call
+from siteswitch.protocol.messages.scribes import Intend
 
 WEB, BODY = "east-web-0", Payload(b"<p>text</p>")
 
@@ -100,7 +101,7 @@ def test_a_slow_body_or_shard_holds_up_no_other_write(slow):
 WRITES = {
     "early put": put,
     "conditional put": partial(put, condition=Condition(exists=True)),
-    "delete": lambda guard: guard.delete("page", "a"),
+    "delete": lambda guard, **terms: guard.delete("page", "a", **terms),
 }
 
 
@@ -205,3 +206,30 @@ def test_the_journal_gets_the_outcome_at_once_though_the_caller_has_gone(kind, l
     """Or the intent would hold up the watermarks until the scribe gave it up, and a commit would evict nothing."""
 
     assert offences(partial(cancel_a_write, kind, label, fate)) == []
+
+
+async def outlast_the_client(kind, is_watched, scene):
+    """Its client hangs up while it waits for the scribe, and then writes again through another process."""
+    await ask(scene, put)
+    freed, gone = asyncio.Event(), []
+
+    async def hold(node, message, real):
+        if message.intents and scene.world.loop.current.name == WEB:
+            await freed.wait()
+        return await real()
+
+    scene.intercept(Intend, hold)
+    first = asyncio.create_task(ask(scene, partial(WRITES[kind], has_hung_up=(lambda: gone) if is_watched else None)))
+    await asyncio.sleep(1)
+    gone.append(True)
+    second = await ask(scene, put, "east-web-1")
+    freed.set()
+    assert isinstance(await first, Unavailable if is_watched else Receipt)
+    found = await ask(scene, lambda guard: guard.get("page", "a"))
+    assert (not isinstance(found, NotFound) and found.version == second.version) == is_watched
+
+
+@pytest.mark.parametrize("is_watched", [True, False])
+@pytest.mark.parametrize("kind", WRITES)
+def test_a_write_whose_client_has_hung_up_replaces_no_later_one(kind, is_watched):
+    assert offences(partial(outlast_the_client, kind, is_watched), replace(CARRYING, web_processes=2)) == []

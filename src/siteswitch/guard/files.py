@@ -189,16 +189,21 @@ class Files:
 
 
 async def erase(
-    guard: Guard, key: Key, condition: Condition | None, idempotency_key: str | None, *, first_try: bool = False
+    guard: Guard,
+    key: Key,
+    condition: Condition | None,
+    idempotency_key: str | None,
+    *,
+    first_try: bool = False,
+    has_hung_up: Callable[[], bool] | None = None,
 ) -> None:
     """A delete that succeeds though the key is absent. It leaves a tombstone all the same, since `NotFound` is only a
     refusal: the other site may have a write that this one has not seen."""
+    delete = partial(guard.delete, *key, idempotency_key=idempotency_key, first_try=first_try, has_hung_up=has_hung_up)
     try:
-        await guard.delete(*key, condition=condition, idempotency_key=idempotency_key, first_try=first_try)
+        await delete(condition=condition)
     except NotFound:
-        await guard.delete(
-            *key, condition=condition or _EVEN_IF_ABSENT, idempotency_key=idempotency_key, first_try=first_try
-        )
+        await delete(condition=condition or _EVEN_IF_ABSENT)
 
 
 def _if_unchanged(version: Version, span: range, file: File) -> range:

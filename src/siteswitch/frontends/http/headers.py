@@ -1,7 +1,9 @@
 """What a request's path and headers ask for. Anything malformed is refused here, before the guard hears of it."""
 
 import re
+from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from typing import TypedDict
 from urllib.parse import unquote_to_bytes
 
@@ -21,10 +23,15 @@ class Terms(TypedDict):
     condition: Condition | None
     idempotency_key: str | None
     actor: str | None
+    has_hung_up: Callable[[], bool]
 
 
 def etag(version: int) -> str:
     return f'"{show_version(version)}"'
+
+
+def has_hung_up(request: web.BaseRequest) -> bool:
+    return request.transport is None or request.transport.is_closing()
 
 
 def write_terms(request: web.BaseRequest, actor_header: str = "Siteswitch-Actor") -> Terms:
@@ -37,6 +44,7 @@ def write_terms(request: web.BaseRequest, actor_header: str = "Siteswitch-Actor"
         "condition": parse_condition(header("If-Match"), header("If-None-Match")),
         "idempotency_key": parse_idempotency_key(header("Idempotency-Key")),
         "actor": arguments.actor(header(actor_header)),
+        "has_hung_up": partial(has_hung_up, request),
     }
 
 

@@ -14,7 +14,7 @@ from typing import TypeVar, Unpack
 from msgspec.structs import replace
 from prometheus_client import Histogram
 
-from siteswitch.guard.errors import Refused
+from siteswitch.guard.errors import Refused, Unavailable
 from siteswitch.guard.lease import Lease
 from siteswitch.guard.write.admission import Admission, Numbered
 from siteswitch.guard.write.checks import Again, Checks
@@ -63,6 +63,7 @@ class Job(Try):
     body: Payload | None
     booked: dict[str, Booking]
     """By store."""
+    has_hung_up: Callable[[], bool] | None
     ended: asyncio.Future[None]
     since: float
     parcel: Ship
@@ -100,6 +101,14 @@ class _Wave:
             self._timer.cancel()
         stored, self._stored, self._timer = self._stored, [], None
         self._go_on([job for job in stored if job.step == Step.COMMIT])
+
+
+def _has_hung_up(job: Job) -> bool:
+    """A version that is drawn while the client still waits lies below every write that it sends afterwards. A later one
+    could replace such a write."""
+    with contextlib.suppress(Exception):  # It is the application's code, and must fail no other write of the wave.
+        return bool(job.has_hung_up and job.has_hung_up())
+    return False
 
 
 def _row_bytes(job: Job) -> int:
@@ -235,6 +244,9 @@ class Waves:
             job.error = Again("a put of the key has yet to end")
             job.failed(surely=True)
             return
+        if _has_hung_up(job):
+            job.error = Unavailable("The client has hung up.")
+            job.give_up()
         job.numbered(*numbered)
         if not job.carriage:
             job.since = time_stage("intent", job.since)

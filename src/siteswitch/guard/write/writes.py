@@ -5,7 +5,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 
 from msgspec import Struct
@@ -62,6 +62,9 @@ class _Course:
     is_resend = False
     """An earlier try of its request may have committed."""
 
+    def __init__(self, has_hung_up: Callable[[], bool] | None) -> None:
+        self.has_hung_up = has_hung_up
+
     @property
     def may_take_effect(self) -> bool:
         if not (job := self.job):
@@ -84,12 +87,18 @@ class Writer:
         return self._checks.floors(shard)
 
     async def write(
-        self, write: Write, body: Payload | None = None, links: Sequence[Key] = (), *, carry: bool = False
+        self,
+        write: Write,
+        body: Payload | None = None,
+        links: Sequence[Key] = (),
+        *,
+        carry: bool = False,
+        has_hung_up: Callable[[], bool] | None = None,
     ) -> Receipt:
         """The revision's version is filled in here, and so are its links if their keys are given."""
         if self._in_flight >= _MAX_IN_FLIGHT:
             raise Unavailable(f"This process is overloaded: it has {_MAX_IN_FLIGHT} writes in hand.")
-        course, deadline_s = _Course(), DEADLINE_S + (2 * body.size / SLOWEST_BYTES_PER_S if body else 0)
+        course, deadline_s = _Course(has_hung_up), DEADLINE_S + (2 * body.size / SLOWEST_BYTES_PER_S if body else 0)
         self._in_flight += 1
         try:
             async with asyncio.timeout(deadline_s - _WITHDRAWAL_S) as limit:
@@ -163,7 +172,7 @@ class Writer:
                 write = await self._checks.with_basis(sent, verdict.version)
             carriage = await self.packer.wish(write, self._holder.state) if carry else Carriage.BARE
             made = Job(sent, write, links, carriage, self._holder)
-            made.cell, made.body, made.booked = cell, body, booked
+            made.cell, made.body, made.booked, made.has_hung_up = cell, body, booked, course.has_hung_up
             await self.admission.pass_hold(made.intent)
             self._waves.begin(job := made)
             course.job = job

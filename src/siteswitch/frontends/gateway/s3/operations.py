@@ -20,6 +20,7 @@ from siteswitch.frontends.gateway.s3.intake import Intake, expect_size
 from siteswitch.frontends.gateway.s3.listings import timestamp
 from siteswitch.frontends.gateway.s3.uploads import PART_NUMBERS, Upload, Uploads, etag_of
 from siteswitch.frontends.http import bodies
+from siteswitch.frontends.http.headers import has_hung_up
 from siteswitch.guard import Condition, ConditionFailed, Guard, Key, NotFound, OutcomeUnknown, Overtaken, Refused
 from siteswitch.guard.files import BlockDigests, File, Files, Opened, erase
 from siteswitch.payload import Payload
@@ -101,7 +102,15 @@ class Operations:
             await self._guard.expect_write()
         payload, description = await _gather(body.pieces(), lambda: f'"{body.md5.hexdigest()}"', stored, body.checksums)
         once = tries.idempotency_key(call, payload.digest.hex())
-        store = partial(self._store, call.key, payload, description, once, tries.is_first(call))
+        store = partial(
+            self._store,
+            call.key,
+            payload,
+            description,
+            once,
+            tries.is_first(call),
+            is_gone=partial(has_hung_up, call.request),
+        )
         async with self._refusing_for_good(call, "put", call.key, once):
             await self._while_it_matches(call, condition, store)
         return web.Response(headers={"ETag": description.etag, **body.checksums})
@@ -181,6 +190,7 @@ class Operations:
         once: str | None,
         first_try: bool,
         condition: Condition | None,
+        is_gone: Callable[[], bool] | None = None,
     ) -> Version:
         receipt = await self._guard.put(
             *key,
@@ -190,6 +200,7 @@ class Operations:
             idempotency_key=once,
             first_try=first_try,
             dated=True,
+            has_hung_up=is_gone,
         )
         return receipt.version
 
@@ -226,7 +237,12 @@ class Operations:
 
     async def _delete(self, call: Call, key: Key, condition: Condition | None = None) -> None:
         await erase(
-            self._guard, self.expect_valid(key), condition, tries.idempotency_key(call), first_try=tries.is_first(call)
+            self._guard,
+            self.expect_valid(key),
+            condition,
+            tries.idempotency_key(call),
+            first_try=tries.is_first(call),
+            has_hung_up=partial(has_hung_up, call.request),
         )
 
     async def delete_many(self, call: Call, body: Intake) -> web.StreamResponse:
