@@ -126,7 +126,7 @@ class Waiting(Front):
     ("method", "answers"), [("GET", {200: 256}), ("HEAD", {200: 256}), ("PUT", {200: 64, 503: 192})]
 )
 async def test_the_reads_that_waited_out_a_stall_are_all_answered(skip, method, answers):
-    front = Waiting(None, "east")
+    front = Waiting(SimpleNamespace(epoch=lambda: 1), "east")
     request = make_mocked_request(method, "/pages/Moon")
     skip(1.2)
     responses = await asyncio.gather(*(front.answer(request) for _ in range(256)))
