@@ -29,4 +29,17 @@ A site with no relays, and a guard whose relay fails, still send parcels through
 
 ## Figures
 
-Not yet measured on a quiet machine.
+[The study's script](sending-parcels/at_rate.py) drives ten relays, the scribe and seven keepers, with no stores. Each row is one run of 8 s, on 32 cores that were busy with other work. So trust the cores more than the shares.
+
+| Puts a second | Design | Carried, of those small enough | Scribe: cores; MiB | Busiest keeper; relay | Machine's load |
+| --- | --- | --- | --- | --- | --- |
+| 6,000 | Before, with the relays' code in the generators | 20% | 0.44; 460 | 0.16 | 95 |
+| 4,000 | Both changes | 95% | 0.37; 103 | 0.42; 0.21 | 54 |
+| 6,000 | Both changes | **98%** | **0.51**; 113 | 0.64; 0.32 | 54 |
+
+The target was all of 6,000 on half a core. In the last two runs the generators fell behind by up to 1.2 and 0.3 s, and then sent bursts. That probably made the bare ones, but no quiet run has shown it.
+With only two generators, which were seconds behind, 85% of 4,000 and 45% of 6,000 were carried.
+
+What the removal of the queue gains by itself was not measured. Its test shows only that a burst leaves in one turn of the loop. The study's own trial of going around the scribe, with the queue still there, carried 98% on 0.32 of a core.
+
+The keepers are next. Each of a place's three takes every parcel, so at 0.64 of a core they would be full at about 9,000 puts a second.
