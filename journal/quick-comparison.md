@@ -30,7 +30,7 @@ So the listing leaves about 80 s for all else. The old design took the rows and 
 | Past 20 pages, two child processes turn pages into tokens. | About 20 us on the loop to 11.3, against 18.7 for the old code in the same minute. The work itself has only moved. |
 | The walk through the links reads heads in one query, 10,000 at a time, and reads ahead. | 19 to 22 us a row to 14 to 16. Among 40 shards it makes a quarter of the calls (computed). |
 | A listing that has been at its narrowest for 20 pages takes their time as its best. After a failover the pace no longer brakes a bucket as well. | Not measured on a store. In a test, pages that turn ten times slower no longer keep it at three requests. |
-| After a failover it gives way to a repair for 0.2 s a page, not 2 s. A shared Cassandra gets one request a cell, not 0.4. | Not measured. The old wait all but stopped it for the length of a rejoin. |
+| After a failover it gives way to a repair for 0.2 s a page, not 2 s, though still for 2 s before each step. A shared Cassandra gets one request a cell, not 0.4. | Not measured. The old wait all but stopped it for the length of a rejoin. |
 
 [tokens.py](quick-comparison/tokens.py) makes ten million with no store. Sorting them into buckets takes 0.6 us each, and looking them up 3.0, which both come after the listing. **The peak is 434 MiB,** where the old design held about 140.
 Buckets of 19 bits in place of 16 saved 0.55 us for 60 MiB more, and were not kept.
