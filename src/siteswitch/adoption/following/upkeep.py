@@ -7,7 +7,7 @@ from contextlib import suppress
 from functools import partial
 
 from siteswitch.adoption.connections.file_changes import HEAD_START_S, FileChanges
-from siteswitch.adoption.following import adoptions
+from siteswitch.adoption.following import adoptions, obstacles
 from siteswitch.adoption.tables import file_notes
 from siteswitch.adoption.tables.database import Tables
 from siteswitch.guard.errors import GuardError
@@ -31,6 +31,7 @@ def duties(site: Site) -> Iterator[tuple[str, Callable[[], Awaitable[None]], flo
     if tables := site.stores.tables():
         yield "marking the standby's tables", partial(_mark_standby, site, tables), 0.2
         yield "ending the holders of locks", partial(_end_lock_holders, site, tables), 0.5
+        yield "clearing the way for rows", partial(_clear_the_way, site, tables), 4 * obstacles.EVERY_S
         yield "watching the tables' definitions", partial(_watch, site, tables), 0.5
         yield "watching for deferred triggers", partial(_watch_triggers, tables), 0.5
         yield "catching up with adoptions", partial(adoptions.catch_up, site, tables), 0.5
@@ -49,6 +50,11 @@ async def _end_lock_holders(site: Site, tables: Tables) -> None:
     if await tables.is_upgraded():
         for user in await tables.call("end_lock_holders", site.journal.state.writer == site.name):
             log.warning("ended a session of the user %r, which held an advisory lock as the writes moved away", user)
+
+
+async def _clear_the_way(site: Site, tables: Tables) -> None:
+    if site.journal.state.writer != site.name:
+        await obstacles.end_obstacles(tables)
 
 
 async def _mark_standby(site: Site, tables: Tables) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import math
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from contextlib import asynccontextmanager
 from fnmatch import fnmatchcase
@@ -22,6 +23,7 @@ from siteswitch.protocol.layouts import Adopted, Layout, Role, Table
 from siteswitch.protocol.old_data import UNCOMPARED, UNMARKED
 from siteswitch.protocol.transactions import TABLE, table_of
 from siteswitch.protocol.versions import NEWER_THAN_ANY, Version
+from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import batches
 from siteswitch.stores.base import SERVER_SQL, Floors, StoreError
 from siteswitch.stores.postgres.columns import from_key
@@ -96,7 +98,7 @@ _KEEPALIVES = "set_config('tcp_keepalives_idle', '5', false), set_config('tcp_ke
 """So that a machine which loses its power does not keep a session's lock."""
 _EACH_SITES_OWN = ("django_migrations",)
 _TURN_S = 60.0
-_RETRIED_AT_ONCE = 500
+_RETRIED_AT_ONCE, _RETRY_S = 500, 6 * TIMEOUT_S
 _PAGE, _MENDED_AT_ONCE = 5_000, 200
 _FIRST_PAGE, _PAGE_BYTES = 50, 16 << 20
 _RESTORED = "its database was restored to before a table was adopted or let go"
@@ -197,6 +199,7 @@ class Tables:
         self._config, self.database = config, database
         self._installed = False
         self._upgraded_in = ""
+        self._tries_rows_at = -math.inf
         self._life_without_strays = ""
 
     async def call(self, function: str, *args: object, timeout_s: float = TIMEOUT_S) -> Any:
@@ -227,6 +230,9 @@ class Tables:
 
     async def end_intruders(self) -> list[str]:
         return [user for (user,) in await self.database.fetch(script("intruders"))]
+
+    async def end_obstacles(self, *, for_failover: bool) -> list[str]:
+        return [user for (user,) in await self.database.fetch(_script("obstacles"), for_failover)]
 
     async def install(self) -> None:
         async with self._apart() as database:
@@ -275,7 +281,14 @@ class Tables:
             if (life := await self.database.value("SELECT life()")) != self._upgraded_in:
                 await self.install()
                 self._upgraded_in = life
-            await self.place_again()
+            if (began := clock.now()) >= self._tries_rows_at:
+                try:
+                    await self.place_again()
+                except StoreError:
+                    # Arriving rows have waited behind this try, so they get the database for most of the time.
+                    if (took_s := clock.now() - began) >= _RETRY_S:
+                        self._tries_rows_at = clock.now() + 3 * took_s
+                    raise
 
     async def place_again(self) -> None:
         await self._until_done("place_again")
@@ -297,7 +310,7 @@ class Tables:
 
     async def _until_done(self, function: str) -> None:
         sql = f"SELECT {_SCHEMA}.{function}($1)"
-        while await self.database.toil(sql, _RETRIED_AT_ONCE, timeout_s=6 * TIMEOUT_S):
+        while await self.database.toil(sql, _RETRIED_AT_ONCE, timeout_s=_RETRY_S):
             pass
 
     async def fill(self, kind: str, attempt: Callable[[Step], Awaitable[Any]] = lambda step: step()) -> int:

@@ -389,6 +389,12 @@ BEGIN
     BEGIN
         IF whole AND EXISTS (SELECT FROM stuck) THEN
             RAISE SQLSTATE 'SW002';
+        ELSIF whole AND current_setting('siteswitch.unplaced', true) = 'on' THEN
+            misfits := ARRAY(
+                SELECT ROW(kind, name, 'storing it took too long, behind a lock or in a function of its table', 'waiting',
+                           clock_timestamp())::unplaced
+                FROM pending WHERE xid = pg_current_xact_id() AND what = 'arrived' GROUP BY kind, name);
+            RAISE SQLSTATE 'SW002';
         END IF;
         PERFORM place(kind, array_agg(DISTINCT name)) FROM pending
         WHERE xid = pg_current_xact_id() AND what = 'arrived' GROUP BY kind;
