@@ -13,6 +13,6 @@
 - Setting the tenant for each row inside one `MERGE` depends on the order in which the plan evaluates things.
 - Listing the rows as waiting whenever their placing is cancelled would bound every wait. But a process that stops cancels its calls too, so a healthy site would list rows as `dangling`.
 
-**What is left.** A lock that a client of the standby holds, on the table or on one that its checks read, still holds up replication and a failover for as long as it is held. So does a function of the table that never returns. Resolving conflicts still confines a statement for each row.
+**What is left.** Locks and functions that never return were [mended later](../obstacles-at-the-standby.md). Resolving conflicts still confines a statement for each row.
 
 **Test.** The tests of tenants and of a row that exhausts the standby, in tests/adoption/test_placing.py.
