@@ -10,7 +10,7 @@ Arriving rows are stored in their tables by the same transaction that records th
 
 | When | A transaction may be | Why |
 | --- | --- | --- |
-| The site follows | 30 s old. A change of schema is waited for while it is at work. | PostgreSQL's own standbys allow 30 s. The manual has operators migrate the standby first, and an index may take an hour. |
+| The site follows | 30 s old. A change of schema is waited for while it is at work, but not while it waits for a reader itself. | PostgreSQL's own standbys allow 30 s. The manual has operators migrate the standby first, and an index may take an hour. |
 | A failover | 5 s old, whatever it does | Every write of the shard waits for it. |
 
 We chose those times, and did not tune them. On a lab, a failover that met such a lock and the rejoin after it took 8 s together, in each of three cases.
@@ -29,4 +29,5 @@ Later transactions wait behind them, so none shows in part, and all else goes on
 
 ## What is left
 
-While a later try runs, arriving transactions wait for it. That is a quarter of the time at most, but in ever longer stretches until the function is mended. A prepared transaction, or a superuser's session where the harness is none, cannot be ended: its rows are listed as waiting, but whatever else of a failover needs its lock still waits.
+While a later try runs, arriving transactions wait for it. That is a quarter of the time at most, but in ever longer stretches until the function is mended. Three tries that time out because the database is frozen count too. Sound rows are then listed for a moment, and a failover in that moment reports them as `dangling`.
+A `pg_restore` is never ended. A prepared transaction, or a superuser's session where the harness is none, cannot be: its rows are listed as waiting, but whatever else of a failover needs its lock still waits.

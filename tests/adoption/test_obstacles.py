@@ -66,6 +66,18 @@ async def test_a_failover_waits_for_no_client(app, statement, writes):
     app.rejoin()
 
 
+async def test_a_change_of_schema_that_waits_for_a_reader_is_ended(app):
+    waits = "SELECT FROM pg_locks WHERE relation = 'notes'::regclass AND NOT granted"
+    async with app.connect(app.standby) as migration, app.connect(app.standby) as reader:
+        await reader.execute("BEGIN; SELECT FROM notes")
+        altering = asyncio.ensure_future(migration.execute("ALTER TABLE notes ADD later int"))
+        await app.until(lambda: app.rows(app.standby, waits))
+        await app.write("INSERT INTO notes VALUES (7)")
+        await asyncio.wait_for(asyncio.gather(altering, return_exceptions=True), 120)
+        await app.until(lambda: app.rows(app.standby, "SELECT FROM notes WHERE id = 7"), 120)
+        assert (await is_ended(migration), await is_ended(reader)) == (True, False)
+
+
 async def test_a_function_that_never_returns_holds_up_only_the_tables(app):
     def status():
         return app.lab.run("status")[1]["sites"][standby]
