@@ -110,13 +110,19 @@ class World:
             for records in (entry.records() for entry in disk.entries(version)):
                 if records.carried.get(version) == Carriage.APPLIED:
                     storage.committed[version] = Write(replace(revision, request=None), request=revision.request)
-                    if (before := disk.last(at_most=version, with_state=True)) and before.state:
-                        storage.committed_at[version] = before.state.writer
+                    if writer := self._writer_at(version):
+                        storage.committed_at[version] = writer
                     if (version, Fate.PRESUMED) in records.fates:
                         storage.presumed.add(version)
         if version in storage.committed:
             storage.applied.add(version)
             self.events.reach("an early put was applied that no database had committed")
+
+    def _writer_at(self, version: Version) -> str:
+        """A write belongs to the site that gave it its version, whichever applies it."""
+        entries = (disk.last(at_most=version, with_state=True) for disk in self.disks.values())
+        states = [entry.state for entry in entries if entry and entry.state]
+        return max(states, key=lambda state: state.opened).writer if states else ""
 
     def _begun_as(self, placement: Placement) -> Transaction | None:
         """None for a repair's own."""
@@ -143,7 +149,7 @@ class World:
                 self.transactions.append(applied := copy.copy(begun))
                 applied.revisions, applied.outcome = begun.numbered(row.version), "unknown"
                 applied.decided_by = self.journal_end()
-            self.storage.note_verdict(site, Write(row), Verdict(Result.REPLACED))
+            self.storage.note_verdict(self._writer_at(row.version) or site, Write(row), Verdict(Result.REPLACED))
         self.events.reach("a transaction was applied that no database had committed")
 
     def new_disk(self) -> Disk:
