@@ -198,6 +198,7 @@ print(*(Client().get("/wiki/Named/", headers=headers).status_code for headers in
         "200 200 200",
         "503 503 503",
     ]
+    django_site.shell("east", "Page.objects.get(title='Named').delete()")
 
 
 def test_a_get_that_commits_gives_the_epoch_too(django_site):
@@ -207,7 +208,8 @@ from siteswitch.django.middleware import GuardMiddleware
 from wiki.models import Page
 for work in (Page.objects.count, lambda: Page.objects.create(title="Confirmed")):
     answer = GuardMiddleware(lambda _: HttpResponse(work()))(RequestFactory().get("/"))
-    print(answer.status_code, "Siteswitch-Epoch" in answer)"""
+    print(answer.status_code, "Siteswitch-Epoch" in answer)
+Page.objects.get(title="Confirmed").delete()"""
     assert django_site.shell("east", code).splitlines()[:2] == ["200 False", "200 True"]
 
 
