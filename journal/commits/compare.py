@@ -1,8 +1,7 @@
-"""usage: compare.py LAB same|cost|queue. The commit of 185e0232, which judged one write at a time, beside today's.
+"""usage: compare.py LAB same|cost. The commit of 185e0232, which judged one write at a time, beside today's.
 
 same:  random histories must leave the same verdicts and the same tables.
 cost:  the server's processor time for a write, by the size of its batch.
-queue: six guards' worth of commits, with each sync delayed, and what a write waits.
 """
 
 import asyncio
@@ -10,10 +9,8 @@ import itertools
 import random
 import subprocess
 import sys
-import time
 from collections import Counter
 from contextlib import AsyncExitStack
-from functools import partial
 from unittest import mock
 
 import asyncpg
@@ -23,9 +20,7 @@ from msgspec.structs import replace
 from siteswitch.protocol.basis import intent_of
 from siteswitch.protocol.findings import End
 from siteswitch.protocol.journal import UNCONFIRMED, Loss
-from siteswitch.protocol.keys import BARRED, Body, Condition, Result, Revision, Write
-from siteswitch.runtime.batcher import Batcher
-from siteswitch.runtime.tasks import Tasks
+from siteswitch.protocol.keys import BARRED, Body, Condition, Revision, Write
 from siteswitch.stores.base import Floors
 from siteswitch.stores.postgres import rows as adapter
 from siteswitch_lab.lab import Lab
@@ -115,42 +110,6 @@ async def cost(old, new):
         print(f"{marked=} {size=}: {spent[old] / 1.6:.3f} ms, and now {spent[new] / 1.6:.3f}")
 
 
-async def queue(old, new):
-    firsts = itertools.count(FIRST + 1, 1 << 20)
-    for sync_s, (name, rows, patient) in itertools.product(
-        (0, 0.02, 0.2), (("old", old, True), ("sets", new, True), ("sets, not patient", new, False))
-    ):
-        await rows._primary.fetch(
-            f"""CREATE OR REPLACE FUNCTION make_durable() RETURNS pg_lsn LANGUAGE plpgsql AS $$ BEGIN
-                PERFORM pg_sleep({sync_s}); RETURN pg_logical_emit_message(true, 'siteswitch', ''); END $$"""
-        )
-        tasks, guards, waits = Tasks(), [adapter.PostgresRows(rows.config) for _ in range(6)], []
-        batcher = partial(Batcher, tasks, size=100, apart_s=0.004)
-        ways = [
-            [
-                batcher(partial(guard.commit, floors=NO_FLOORS, patient=p), at_once=n)
-                for p, n in ((patient, 3), (True, 1))
-            ]
-            for guard in guards
-        ]
-
-        async def write(put, first, second, waits=waits):
-            began = time.monotonic()
-            if (await first.submit(put)).result == Result.CONTENDED:
-                await second.submit(put)
-            waits.append(time.monotonic() - began)
-
-        offered, began, writing = puts(random.Random(1), False, next(firsts)), time.monotonic(), []
-        for number, put in enumerate(itertools.islice(offered, 12_000)):
-            await asyncio.sleep(max(0, began + number / 2000 - time.monotonic()))
-            writing.append(tasks.spawn(write(put, *ways[number % 6])))
-        await asyncio.wait(writing)
-        waits.sort()
-        p50, p99 = (1000 * waits[int(share * len(waits))] for share in (0.5, 0.99))
-        print(f"sync {sync_s}, {name}: p50 {p50:.0f} ms, p99 {p99:.0f} ms, {12_000 - len(waits)} failed")
-        await asyncio.gather(*(guard.close() for guard in guards))
-
-
 async def main():
     config = Lab(sys.argv[1]).config().places["west"].rows[0]
     admin, pair = await asyncpg.connect(config.primary, password=config.password.reveal()), []
@@ -160,13 +119,12 @@ async def main():
             stack.push_async_callback(admin.execute, f"DROP DATABASE {name} WITH (FORCE)")
             own = replace(config, primary=config.primary.replace("/lorewiki", f"/{name}"), replica=None)
             pair.append(rows := adapter.PostgresRows(own))
-            rows.config = own
             stack.push_async_callback(rows.close)
             with mock.patch.object(adapter, "script", script):
                 await rows.install(2)
             await rows._primary.fetch("SELECT", vet="first")  # Or its connection is replaced later.
             await rows.fence(1, writable=True)
-        await {"same": same, "cost": cost, "queue": queue}[sys.argv[2]](*pair)
+        await {"same": same, "cost": cost}[sys.argv[2]](*pair)
 
 
 asyncio.run(main())
