@@ -18,6 +18,10 @@ Times here are simulated, from [waits/probe.py](waits/probe.py), at 400 writes a
 | The same for an order that comes with the cut | | 721 | |
 | From the cut until deletes are | 3,024 | 3,033 | The lease |
 
+On real stores at 2,000 writes a second, `d2874237` was timed alternately with 0.6.1. It holds other changes too. In two rounds a switch's median pause fell from 0.35 and 0.36 s to 0.25 and 0.26, and the worst from 0.52 and 0.38 to 0.32 and 0.28.
+**The target of 0.2 s for the median is missed,** and that of 0.3 for the worst in one round. The simulator charges nothing for the fence, the last drain or the first commit, and we have not traced those on real stores.
+In a further round the host took much of the processors' time from both versions, and their worst pauses were 2.2 and 6.3 s.
+
 ## Who has to know that the writer has moved
 
 The wait was there for marked reads. To remove it we listed all that a replaced site could still say from its own data, and found that the wait had protected more than it was written for.
