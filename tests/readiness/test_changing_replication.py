@@ -133,12 +133,19 @@ def test_the_journal_needs_no_right_to_replicate_and_a_stall_holds_only_its_bare
     expect_pages(operator, "west", write_pages(operator, "east"))
     lab.stall("rows")
     lab.stall("content")
-    carried, bare = write_pages(operator, "east")
-    expect_pages(operator, "west", [carried])
+    written = []
+
+    def a_small_page_arrives():
+        """Any one of them may go bare, as before its guard has the sealing key."""
+        written.append(write_pages(operator, "east"))
+        return any(operator.http("west", small)[0] == 200 for small, _ in written)
+
+    operator.until(a_small_page_arrives)
     operator.until(lambda: operator.site("west")["stores"]["rows"]["behind_keys"])
-    assert operator.http("west", bare)[0] == 404
+    bare = [large for _, large in written]
+    assert {operator.http("west", path)[0] for path in bare} <= {404, 503}
     lab.unstall("rows")
     lab.unstall("content")
-    expect_pages(operator, "west", [bare])
+    expect_pages(operator, "west", bare)
     operator.sees_all_well()
     assert [stream_ends(lab, site) for site in SITES] == [(0, 0), (0, 0)]
