@@ -222,7 +222,9 @@ def test_a_writer_that_a_failover_could_have_replaced_answers_no_way_in_as_the_w
         time.sleep(2 * LEAD_S)
         assert at_once(answers, list(asks)) == []
     ways.lab.heal()
-    ways.until(lambda: ways.create("guard-healed"))
+    asks |= {"sql": lambda: ways.session().close(), "put": partial(ways.create, "guard-healed")}
+    asks |= {way: partial(ways._deletes[way], f"{way}-healed") for way in ("storage", "orm")}
+    ways.until(lambda: at_once(answers, list(asks)) == list(asks))  # Each process has a lease of its own to regain.
 
 
 def test_a_failover_undoes_no_delete_whose_rows_have_not_arrived(app, ways):
