@@ -1,6 +1,7 @@
 """Records clients on a lab at the defaults, and holds the record to each promise. See ../moves-of-0.7.0.md.
 
 Usage: python record.py RUNS SCRIPT... The judge checks its own clients. Editors read their own pages back beside them.
+The judge has no record of the editors' writes, so it calls a report's line about one of their pages a false alarm.
 """
 
 import asyncio
@@ -19,6 +20,7 @@ from multidict import CIMultiDict
 from siteswitch_lab.bench.haproxy import balancers
 from siteswitch_lab.drills import base
 from siteswitch_lab.judge import runs
+from siteswitch_lab.judge.record import parse_version
 from siteswitch_lab.link.conditions import COPIED_STORES
 
 MARKED = {"Siteswitch-Site": "writer"}
@@ -81,12 +83,16 @@ class Editors:
 
     def judge(self):
         (self.trial.folder / "editors.json").write_text(json.dumps(self.lines))
-        tally = Counter()
+        puts = (line for line in self.lines if line["method"] == "PUT" and 200 <= line["status"] < 300)
+        tally, told = Counter(), {(put["name"], put["number"]): put["etag"] for put in puts}
         for line in (line for line in self.lines if line["method"] == "GET"):
-            stale = line["status"] == 404 or line.get("seen", line["number"]) < line["number"]
-            tally[line["way"], "stale" if stale else "fresh" if line["status"] == 200 else "refused"] += 1
+            what = "fresh" if line["status"] == 200 else "stale" if line["status"] == 404 else "refused"
+            if line.get("seen", line["number"]) < line["number"]:
+                is_later = parse_version(line["etag"]) > parse_version(told[line["name"], line["number"]])
+                what = "replaced by a put that was given up" if is_later else "stale"
+            tally[line["way"], what] += 1
         print("editors:", dict(sorted(tally.items())), flush=True)
-        missed = {way: count for (way, what), count in tally.items() if what == "stale" and way != "unmarked"}
+        missed = {key: n for key, n in tally.items() if key[1] not in ("fresh", "refused") and key[0] != "unmarked"}
         self.trial.expect(not missed, "every marked read shows its client's write", missed)
         self.trial.premise(tally["unmarked", "stale"] > 0, "unmarked reads that trail, as a control")
 
