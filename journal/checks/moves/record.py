@@ -148,6 +148,17 @@ def nodes(trial):
         trial.rejoin()
 
 
+def hang_ups(trial):
+    """The only scribe is away for longer than the editors wait."""
+    with editing(trial), trial.load():
+        for _ in range(4):
+            time.sleep(2)
+            trial.fault("kill", name := f"{trial.writer}-scribe-0")
+            time.sleep(2)
+            trial.fault("start", name)
+            base.expect_writes(trial, "once the scribe is back")
+
+
 def overload(trial):
     """A flood, with the writer's database frozen for 4 s in it. A switch and a failover then come beneath it."""
     with editing(trial), trial.load(), trial.load(writes_per_second=1500, reads_per_write=0):
