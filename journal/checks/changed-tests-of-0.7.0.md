@@ -43,7 +43,7 @@ A second reviewer read those that followed the first whole run.
 | Test | Verdict |
 | --- | --- |
 | test_rotation.py, test_valkey.py, test_excuses.py, test_controllers_knowledge.py | As strict. The first now takes a broken pipe for the reset that it is. |
-| `transactions_handed_over_late`, in test_placed_transactions.py | **Weaker.** It takes out two safeguards at once, so it no longer shows that the early hand-over is needed. It should take out one, with a deleted row in its script. |
+| `transactions_handed_over_late`, in test_placed_transactions.py | **Weaker.** It takes out two safeguards at once, so it no longer shows that the early hand-over is needed. It should take out one, with a deleted row in its script. It now does. |
 | test_wagtail.py | The same assertions, but it probes the standby before each switch, which a switch now needs. |
 | test_names.py | It follows the product: requests wait where they were refused. Nothing checks that one which waits ends at its deadline. |
 | test_holds.py | Looser by design: the count of held time is zero after 10 s of relief, and not after one. |

@@ -17,6 +17,42 @@ The goal was 2,000. Only 300 ran, on two to four cores of a full machine, and no
 
 On 0.6.1 about one fresh seed in 200 failed, so 300 that pass do not show that the rate has fallen.
 
+## Fresh seeds beside the leader lease and the new write path
+
+The goal was 1,700. Only 364 ran, since they waited whenever the machine's load was over 58, and it mostly was. They ran in batches of four, on main or on a commit under review, so two rows' ranges can interleave. Seeds 7100284 to 7100291 were skipped.
+
+| Commit | Seeds | `--carry all --repair` | `--lose-data` | Plain | Failed |
+| --- | --- | --- | --- | --- | --- |
+| 185e0232 | 7100000 to 7100031 | 16 | 8 | 8 | 0 |
+| 5685d6ae | 7100032 to 7100063 | 16 | 8 | 8 | 1 |
+| a8c8e350 | 7100064 to 7100079 | 8 | 4 | 4 | 0 |
+| 25f6e836 | 7100080 to 7100083 | 4 | 0 | 0 | 0 |
+| 06533101 | 7100084 to 7100135 | 8 | 8 | 4 | 0 |
+| 9b4bb9f4 | 7100096 to 7100111 | 8 | 4 | 4 | 0 |
+| 37a43c65 | 7100112 to 7100127 | 8 | 4 | 4 | 0 |
+| a1f83fb8 | 7100136 to 7100151 | 8 | 4 | 4 | 0 |
+| 7ce600c7 | 7100152 to 7100183 | 16 | 8 | 8 | 0 |
+| bc59329e | 7100184 to 7100187 | 4 | 0 | 0 | 0 |
+| d2874237 | 7100188 to 7100195 | 4 | 0 | 4 | 0 |
+| 0c727df3 | 7100196 to 7100199 | 0 | 4 | 0 | 0 |
+| b6336d16 | 7100200 to 7100203 | 4 | 0 | 0 | 0 |
+| 06c332c0 | 7100204 to 7100231 | 12 | 8 | 8 | 0 |
+| 87438c7f | 7100232 to 7100271 | 12 | 4 | 8 | 0 |
+| ddb5922a | 7100240 to 7100255 | 8 | 4 | 4 | 0 |
+| 4dcca293 | 7100272 to 7100279 | 4 | 4 | 0 | 0 |
+| 45a70b2b | 7100280 to 7100283 | 4 | 0 | 0 | 0 |
+| 36441a22 | 7100292 to 7100311 | 8 | 8 | 4 | 1 |
+| 7dadd5d8 | 7100312 to 7100331 | 12 | 4 | 4 | 0 |
+| 17676d6e | 7100332 to 7100371 | 20 | 8 | 12 | 0 |
+| All 364 | | 184 | 92 | 88 | 2 |
+
+| Seed | Fault | End |
+| --- | --- | --- |
+| 7100046, plain | [The journal was collected on the marks of a restored database](../bugs/journal-collected-on-stale-marks.md), which lost acknowledged writes. | Fixed, and the seed then passed. |
+| 7100292, `--lose-data` | A false alarm. A transaction was placed, and the power failed before it committed. The writer's database was restored twice. A failover then decided the transaction, could not read its values, and listed its rows as `lost`, where `maybe_lost` is true. We infer that its sealing key had gone with a restore. | Open. The report says that it is incomplete. |
+
+Two failures in 364 is about the rate of 0.6.1.
+
 ## The nine seeds that failed on 0.6.1
 
 | Seeds | Fault | Its script, in tests/simulation/ |
