@@ -64,6 +64,14 @@ def carry_option(default: int | None = None) -> Callable[[Callable[..., Any]], A
     return lambda command: carry(replication(command))
 
 
+speeds_option = click.option(
+    "--speeds",
+    type=click.File(),
+    callback=lambda _context, _option, file: {line.pop("host"): line for line in map(json.loads, file or ())},
+    help="What `bench fleet probe` printed on each machine. A layout then leaves out the slowest.",
+)
+
+
 @click.group()
 def lab() -> None:
     """Start two simulated data centers, and break them."""
@@ -164,15 +172,21 @@ def join(**options: Any) -> None:
         click.option(f"--{place}", default="", help="Its machines, as NAME or NAME:CORES, with spaces between.")
         for place in (*PLACES, "clients")
     ),
+    speeds_option,
 )
-def layout(run: str | None, cells: int | None, **machines: str) -> None:
+def layout(run: str | None, cells: int | None, speeds: dict[str, Any], **machines: str) -> None:
     """Print an inventory for a large run, from the machines that have come up. Given none, list those that it needs."""
     if not (run or cells):
         raise UsageError("Give --run, --cells or both.")
     shape = RUNS[run] if run else SPREAD
     shape = dataclasses.replace(shape, cells=cells or shape.cells)
     if any(machines.values()):
-        click.echo(inventory(shape, {place: names.split() for place, names in machines.items()}), nl=False)
+        slowness = {name: -found["speed"] for name, found in speeds.items()}
+        ranked = {
+            place: sorted(names.split(), key=lambda name: slowness.get(name.partition(":")[0], 0))
+            for place, names in machines.items()
+        }
+        click.echo(inventory(shape, ranked), nl=False)
     else:
         click.echo("\n".join(map(json.dumps, shape.needs())))
 

@@ -2,9 +2,12 @@
 
 import dataclasses
 import json
+import multiprocessing
+import os
 import shutil
 import signal
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Any, NoReturn
 
@@ -13,16 +16,19 @@ from rich.console import Console
 
 from siteswitch_lab import inventory
 from siteswitch_lab.bench.scale import course_options
-from siteswitch_lab.cli import carry_option, join_options
+from siteswitch_lab.cli import carry_option, join_options, speeds_option
 from siteswitch_lab.errors import UsageError
 from siteswitch_lab.judge import options, runs, words
+from siteswitch_lab.judge.operator import NO_REPAIR
 from siteswitch_lab.judge.options import Finite
 from siteswitch_lab.lab import Lab
-from siteswitch_lab.scale import archive, layout, loopback, results
+from siteswitch_lab.scale import account, archive, counters, layout, loopback, results
 from siteswitch_lab.scale.course import STEPS, Course, conduct
-from siteswitch_lab.scale.power import Loopback, Outside, next_request
+from siteswitch_lab.scale.power import Outside, next_request
+from siteswitch_lab.scale.rehearsal import ADDRESSES, Rehearsal
 
-RECORD = "record.zip"
+RECORD, RECORD_SO_FAR = "record.zip", "record-so-far.zip"
+_SMALL_RUN = "--rate=100", "--reads=1000", "--steady-s=5", "--switches=2", "--notice-s=5"
 _OUT = click.option(
     "--out",
     type=click.Path(file_okay=False, path_type=Path),
@@ -42,8 +48,9 @@ def _course(steps: tuple[str, ...], **settings: Any) -> Course:
 
 @fleet.command()
 @join_options
-@carry_option(0)
-@options.repair
+@carry_option()
+@click.option("--no-repair", is_flag=True, help="Have the failover leave the whole loss to the rejoin.")
+@speeds_option
 @_OUT
 @click.option("--notice-s", type=Finite(0, 600), default=30, show_default=True, help="Before each power cut.")
 @click.option("--patience-s", type=Finite(1, 3600), default=120, show_default=True, help="For a cut that is late.")
@@ -55,7 +62,9 @@ def run(
     host: str,
     secrets: Path,
     wal: Path | None,
-    carry_bytes: int,
+    carry_bytes: int | None,
+    no_repair: bool,
+    speeds: dict[str, Any],
     out: Path,
     notice_s: float,
     patience_s: float,
@@ -76,16 +85,32 @@ def run(
         out.mkdir(parents=True, exist_ok=True)
         if (out / RECORD).exists():
             raise UsageError(f"{out / RECORD} is an earlier run's. Move it, or give another --out.")
-        power = Outside(plan, inventory.names(inventory_file), out, notice_s, patience_s)
+        names, os.environ[NO_REPAIR] = inventory.names(inventory_file), str(int(no_repair))
+        power = Outside(plan, names, out, notice_s, patience_s)
         record = runs.new_folder(lab.folder.path / "runs", "fleet")
         shutil.copy(inventory_file, record / "hosts.toml")
         signal.signal(signal.SIGTERM, signal.default_int_handler)  # A run that is cut short keeps its record too.
+        packer = ProcessPoolExecutor(1, multiprocessing.get_context("spawn"))
+
+        def pack_so_far(step: str) -> None:
+            if step in ("switches", "emergency"):
+                packer.submit(archive.write_so_far, record, out / RECORD_SO_FAR)
+
         try:
-            conduct(lab, record, course, power)
+            conduct(lab, record, course, power, {at: speeds.get(name, {}) for at, name in names.items()}, pack_so_far)
         finally:
             power.ask("release")
+            packer.shutdown(wait=False, cancel_futures=True)
             archive.write(record, out / RECORD)
             power.ask("fetch")
+
+
+@fleet.command()
+@click.option("--host", required=True, help="This machine, as the inventory will name it.")
+@click.option("--dir", "folder", type=click.Path(file_okay=False, path_type=Path), required=True, help="On its disk.")
+def probe(host: str, folder: Path) -> None:
+    """Time this machine's cores and disk, and print a line for --speeds."""
+    click.echo(json.dumps({"host": host, **counters.probe(folder)}))
 
 
 @fleet.command("next")
@@ -103,58 +128,66 @@ def next_(number: int, out: Path, wait_s: float) -> None:
 
 @fleet.command()
 @click.argument("record", type=click.Path(exists=True, dir_okay=False, path_type=Path))
+@click.option(
+    "--rtt-ms", type=Finite(0, 10_000), default=80, show_default=True, help="That the sites had between them."
+)
+@click.option("--mbit", type=Finite(1, 1e6), default=1000, show_default=True, help="The same.")
 @options.runs_folder
 @options.as_json
-def judge(record: Path, runs_folder: Path, as_json: bool) -> None:
-    """Judge a run's RECORD against every promise, and set its figures beside their targets. Needs no lab."""
-    _judge(record, runs_folder, as_json=as_json)
+def judge(record: Path, rtt_ms: float, mbit: float, runs_folder: Path, as_json: bool) -> None:
+    """Judge a run's RECORD, set its figures beside their targets, and show where its time went. Needs no lab."""
+    _judge(record, runs_folder, account.Link(rtt_ms / 1000, mbit * 125_000), as_json=as_json)
 
 
-def _judge(record: Path, runs_folder: Path, *, as_json: bool) -> NoReturn:
+def _judge(record: Path, runs_folder: Path, link: account.Link, *, as_json: bool) -> NoReturn:
     with options.inconclusive_on_error(as_json=as_json):
         archive.read(record, folder := runs.new_folder(runs_folder, "fleet"))
         judged = runs.judge_folder(folder)
-        result = judged.summary() | results.figures(folder, judged.record)
+        result = judged.summary() | results.figures(folder, judged.record, link)
     result["record_bytes"] = record.stat().st_size
     runs.save(folder / "result.json", result)
     console = Console(stderr=as_json, markup=False, highlight=False)
     words.show_verdicts(console, judged.verdicts)
-    console.print("", *(f"{name}: {line}" for name, line in result["table"].items()), folder / "result.json", sep="\n")
+    console.print("", *(f"{name}: {line}" for name, line in result["table"].items()), "", sep="\n")
+    console.print(*account.as_markdown(result["where_the_time_goes"]), folder / "result.json", sep="\n", soft_wrap=True)
     options.finish(result, as_json=as_json)
 
 
-@fleet.command(context_settings={"default_map": {"reads": 1000, "lag_s": 0, "steady_s": 5, "switches": 2}})
+@fleet.command(context_settings={"ignore_unknown_options": True})
 @click.option(
     "--run", "shape", type=click.Choice(list(layout.RUNS)), default="C", show_default=True, help="Its layout."
 )
 @click.option("--cells", type=click.IntRange(1, 8), default=2, show_default=True)
 @click.option("--data-share", type=Finite(0.0003, 1), default=0.001, show_default=True, help="Of each cell's data.")
 @click.option("--missing", multiple=True, metavar="NODE", help="That node's machine never comes.")
-@options.rate(100)
-@course_options
+@click.option("--stall/--no-stall", default=True, help="Whether stores can lag and stall, which needs root and nft.")
 @options.runs_folder
 @options.as_json
+@click.argument("of_run", metavar="[OPTIONS OF `run`]...", nargs=-1, type=click.UNPROCESSED)
 def rehearse(
     shape: str,
     cells: int,
     data_share: float,
     missing: tuple[str, ...],
+    stall: bool,
     runs_folder: Path,
     as_json: bool,
-    **settings: Any,
+    of_run: tuple[str, ...],
 ) -> None:
-    """Make a small run and judge it, with loopback addresses for machines. A power cut kills their processes."""
+    """Make a small run on this machine, and judge it. A power cut kills the processes."""
     small = dataclasses.replace(layout.RUNS[shape], cells=cells, data_share=data_share)
-    with options.inconclusive_on_error(as_json=as_json), ThreadPoolExecutor(1) as side:
-        with loopback.machines(lambda hosts: loopback.inventory_of(small, hosts)) as (scratch, plan):
-            if unknown := {*missing} - {node.name for node in plan.nodes if node.host != plan.here}:
-                raise UsageError(f"No other machine runs {', '.join(sorted(unknown))}.")
-            absent = {node.host for node in plan.nodes if node.name in missing}
-            power, here = Loopback(scratch), str(plan.here)
-            power.switch("on", [here])
-            side.submit(power.switch, "on", sorted({node.host for node in plan.nodes} - absent - {here}))
-            record = runs.new_folder(runs_folder, "rehearsal")
-            shutil.copy(scratch / "hosts.toml", record)
-            conduct(Lab(scratch / here), record, _course(**settings), power)
-        archive.write(record, record / RECORD)
-    _judge(record / RECORD, runs_folder, as_json=as_json)
+    with options.inconclusive_on_error(as_json=as_json), ExitStack() as stack:
+        scratch, plan = stack.enter_context(
+            loopback.machines(
+                lambda hosts: loopback.inventory_of(small, iter(ADDRESSES) if stall else hosts, lags=stall)
+            )
+        )
+        if unknown := {*missing} - {node.name for node in plan.nodes if node.host != plan.here}:
+            raise UsageError(f"No other machine runs {', '.join(sorted(unknown))}.")
+        absent = {node.host for node in plan.nodes if node.name in missing}
+        hosts = list(dict.fromkeys(node.host for node in plan.nodes if node.host not in absent))
+        rehearsal = Rehearsal(scratch, stack, [*_SMALL_RUN, f"--lag-s={10 * stall}", *of_run])
+        if stall:
+            rehearsal.wire(hosts)
+        rehearsal.obey(hosts, out := runs.new_folder(runs_folder, "rehearsal"))
+    _judge(out / RECORD, runs_folder, dataclasses.replace(results.LINK, round_trip_s=0), as_json=as_json)

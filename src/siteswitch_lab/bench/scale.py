@@ -20,6 +20,7 @@ _OPTIONS = [
     click.option(
         "--step", "steps", type=click.Choice(STEPS), multiple=True, help="Give it once for each that you want."
     ),
+    click.option("--load", type=click.Choice(["rough", "heavy"]), default=Course.load, show_default=True),
     click.option("--reads", type=Finite(10, 10_000_000), default=400_000, show_default=True, help="A second."),
     click.option(
         "--reads-at", type=click.Choice(SITES), help="Send all reads to this site. By default each gets half."
@@ -56,7 +57,7 @@ def course_options(command: Command) -> Command:
 @click.option("--hook", default="", help="A command that is given `off` or `on`, and the hosts' addresses.")
 @course_options
 def scale(lab: Lab, rate: float, hook: str, steps: tuple[str, ...], **settings: Any) -> Benchmark:
-    """Put a lab of many machines through every step, under the rough load over all its keys. It needs --dir."""
+    """Put a lab of many machines through every step, under a load over all its keys. It needs --dir."""
     course = Course(rate, steps or STEPS, **settings)
     if course.cuts_power and not hook:
         raise UsageError("The steps `emergency` and `machines` cut machines' power, and so need --hook.")

@@ -4,22 +4,18 @@ Garage 2 keeps a file of under 3 KB inside the object's entry. Each node of a cl
 trees agree, and a node that is later wiped is refilled from the others as usual.
 """
 
-import gc
 import hashlib
-import multiprocessing
 import tempfile
-from collections import deque
-from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import Executor, Future, ProcessPoolExecutor
+from collections.abc import Iterable
 from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
-from typing import TypeVar
 
 import lmdb
 from msgspec import msgpack
 
 from siteswitch_lab import seed
+from siteswitch_lab.loading.makers import ahead, makers
 from siteswitch_lab.loading.shares import Numbers
 
 _OBJECTS, _TREE, _UNHASHED = b"object:table", b"object:merkle_tree", b"object:merkle_todo"
@@ -31,8 +27,6 @@ _PER_TRANSACTION = 20_000
 _LEAST_PER_PROCESS = 100_000
 _HASH_BYTES = 32
 
-T = TypeVar("T")
-R = TypeVar("R")
 Entry = tuple[bytes, bytes]
 _encode = msgpack.Encoder().encode
 
@@ -52,12 +46,11 @@ def build(folder: Path, bucket: bytes, files: Numbers, cores: int) -> None:
     Its leaves wait on disk, in a file for each first byte.
     """
     processes = max(1, min(cores, len(files) // _LEAST_PER_PROCESS))
-    pool = ProcessPoolExecutor(processes, multiprocessing.get_context("spawn"), gc.disable)
-    with _open(folder) as index, pool, ExitStack() as stack:
+    with _open(folder) as index, makers(processes) as pool, ExitStack() as stack:
         waiting = [stack.enter_context(tempfile.TemporaryFile(dir=folder)) for _ in range(256)]
         lengths: list[list[int]] = [[] for _ in waiting]
         batches = (files[n : n + _PER_TRANSACTION].tolist() for n in range(0, len(files), _PER_TRANSACTION))
-        for entries, leaves in _ahead(pool, processes, partial(_entries, bucket), batches):
+        for entries, leaves in ahead(pool, processes, partial(_entries, bucket), batches):
             _put(index, _OBJECTS, entries)
             for byte, some in enumerate(leaves):
                 lengths[byte].append(waiting[byte].write(some))
@@ -67,23 +60,13 @@ def build(folder: Path, bucket: bytes, files: Numbers, cores: int) -> None:
                 file.seek(0)
                 return list(map(file.read, lengths[byte]))
 
-        branches, children = _ahead(pool, processes, partial(_branch, bucket), map(read_back, range(256))), []
+        branches, children = ahead(pool, processes, partial(_branch, bucket), map(read_back, range(256))), []
         for byte, nodes in enumerate(branches):
             if nodes:
                 _put(index, _TREE, nodes)
                 children.append((byte, _hash(nodes[0][1])))
         _put(index, _TREE, [(_partition(bucket), _encode({"Intermediate": children}))], append=False)
         index.sync(True)
-
-
-def _ahead(pool: Executor, processes: int, work: Callable[[T], R], inputs: Iterable[T]) -> Iterator[R]:
-    """Like `pool.map`, which would hold all the results in memory if the disk were the slower."""
-    begun: deque[Future[R]] = deque()
-    for given in inputs:
-        begun.append(pool.submit(work, given))
-        if len(begun) > processes:
-            yield begun.popleft().result()
-    yield from (future.result() for future in begun)
 
 
 def take_in(built: Path, live: Path) -> None:

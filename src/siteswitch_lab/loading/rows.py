@@ -6,20 +6,24 @@ The rows are loaded frozen. Otherwise their first readers would write every page
 import asyncio
 import gc
 import io
-import itertools
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from functools import partial
 
 import asyncpg
+from msgspec.structs import replace
 
 from siteswitch import config
 from siteswitch.stores.postgres import columns
 from siteswitch.stores.stamps import Sightings
 from siteswitch_lab.folder import Folder
 from siteswitch_lab.loading import garage_index, items, shares
+from siteswitch_lab.loading.makers import ahead, makers
 from siteswitch_lab.plan import Plan
 from siteswitch_lab.servers.garage import loads_offline
 
 _STAGED_ROWS = 20_000
+_MAKERS, _LEAST_FOR_MAKERS = 2, 10
+"""So many other processes make a shard that has so many batches."""
 _INDEXES = """
     SELECT coalesce(altering || ' DROP CONSTRAINT ' || conname, 'DROP INDEX ' || indexrelid::regclass),
            coalesce(altering || ' ADD CONSTRAINT ' || conname || ' ' || pg_get_constraintdef(c.oid),
@@ -35,18 +39,33 @@ _STAGED = {
     "stamps": "TABLE stamped",
 }
 
+_Order = tuple[Callable[[Plan], items.Kind], bool, shares.Numbers]
+Batch = tuple[list[columns.Row], list[columns.Row]]
+"""Rows, and the stamps of the files whose ETags the loader itself sets. A failover reads a file that has none."""
 
-def _batches(plan: Plan, site: str, shard: int) -> Iterator[tuple[list[columns.Row], list[columns.Row]]]:
-    """Rows, and the stamps of the files whose ETags the loader itself sets. A failover reads a file that has none."""
-    offline, seen = loads_offline(plan, plan.select(site, "blobs")[0]), Sightings()
+
+def _batches(plan: Plan, site: str, shard: int) -> Iterator[Batch]:
+    offline = loads_offline(plan, plan.select(site, "blobs")[0])
+    small = replace(plan, nodes=plan.select(site, "content")[:1])  # It is sent along with each order.
+    orders: list[_Order] = []
+    for kind, stamped in ((items.files, offline), (items.pages, False)):
+        numbers = shares.owned(kind(plan).prefix, kind(plan).count, shard, plan.options.shards)
+        orders += [(kind, stamped, numbers[n : n + _STAGED_ROWS]) for n in range(0, len(numbers), _STAGED_ROWS)]
+    if len(orders) < _LEAST_FOR_MAKERS:
+        yield from map(partial(_make, small), orders)
+    else:
+        with makers(_MAKERS) as pool:
+            yield from ahead(pool, _MAKERS, partial(_make, small), orders)
+
+
+def _make(plan: Plan, order: _Order) -> Batch:
+    (kind, stamped, numbers), seen = order, Sightings()
     seen.take()
-    for kind, stamped in ((items.files(plan), offline), (items.pages(plan), False)):
-        numbers = map(int, shares.owned(kind.prefix, kind.count, shard, plan.options.shards))
-        while made := list(map(kind.make, itertools.islice(numbers, _STAGED_ROWS))):
-            for row, body in made if stamped else ():
-                seen.note((row.key, row.version), body.digest, garage_index.etag_of(body.read()))
-            stamps: list[columns.Row] = [(version, record) for (_, version), record in seen.take().items()]
-            yield [columns.from_revision(row, "copy") for row, _ in made], stamps
+    made = list(map(kind(plan).make, numbers.tolist()))
+    for row, body in made if stamped else ():
+        seen.note((row.key, row.version), body.digest, garage_index.etag_of(body.read()))
+    stamps: list[columns.Row] = [(version, record) for (_, version), record in seen.take().items()]
+    return [columns.from_revision(row, "copy") for row, _ in made], stamps
 
 
 async def _take_staged(connection: asyncpg.Connection) -> None:

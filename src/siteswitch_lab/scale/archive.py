@@ -4,6 +4,8 @@ Millions of calls take a gigabyte as JSON. Here each field is a column. Times an
 points to the write that it saw.
 """
 
+import os
+import tempfile
 import zipfile
 from bisect import bisect
 from collections import defaultdict
@@ -22,7 +24,7 @@ from siteswitch_lab.judge.loaded import as_loaded
 from siteswitch_lab.judge.record import Call, Key, RecordError
 from siteswitch_lab.judge.workload import key_at
 
-_BESIDE_CALLS = ("steps.jsonl", "phases.jsonl", "warnings.jsonl", "run.json", "hosts.toml")
+_BESIDE_CALLS = ("steps.jsonl", "phases.jsonl", "warnings.jsonl", "machines.jsonl", "run.json", "hosts.toml")
 _TIMES = ("start", "sent", "end")
 _RISING = ("write", "version")
 _NUMBERS = ("key", "size", "status", "listed", "source", "expects")
@@ -70,6 +72,16 @@ def write(folder: Path, archive: Path) -> None:
         for name, content in members.items():
             zipped.writestr(f"{name}.zst", zstandard.ZstdCompressor(16, threads=-1).compress(content))
     draft.replace(archive)
+
+
+def write_so_far(folder: Path, archive: Path) -> None:
+    """Of a run that goes on, in a process that gives way to its load."""
+    os.nice(19)
+    with tempfile.TemporaryDirectory(dir=folder.parent) as copy:
+        for path in folder.iterdir():
+            content = path.read_bytes()
+            Path(copy, path.name).write_bytes(content[: content.rfind(b"\n") + 1] if ".jsonl" in path.name else content)
+        write(Path(copy), archive)
 
 
 def read(archive: Path, folder: Path) -> None:

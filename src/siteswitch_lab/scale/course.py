@@ -20,8 +20,9 @@ from siteswitch_lab.plan import SITES, Plan
 from siteswitch_lab.progress import console
 from siteswitch_lab.scale import meter
 from siteswitch_lab.scale.crowd import Crowd
+from siteswitch_lab.scale.phases import collect
 from siteswitch_lab.scale.power import Power, silent
-from siteswitch_lab.scale.steps import PLANTED, Steps
+from siteswitch_lab.scale.steps import PLANTED, Steps, cell_of
 
 STEPS = ("steady", "switches", "emergency", "machines", "ceiling")
 LIMITS_S = {
@@ -36,8 +37,10 @@ LIMITS_S = {
     "ceiling": 300,
     "mending": 420,
     "closing": 600,
+    "all": 86400,
 }
-"""`comparing` lies within `emergency`, and `mending` follows a step that failed."""
+"""`comparing` lies within `emergency`, and `mending` follows a step that failed. Once `all` have taken so long, the run
+begins no further step, and goes on to its last reads."""
 _CEILING_TIMES = 4
 _TELLING_S = 30
 _AGAIN_S = 10
@@ -71,6 +74,7 @@ class Course:
     rate: float
     steps: tuple[str, ...]
     reads: float
+    load: str = "rough"
     reads_at: str | None = None
     lags: bool = True
     steady_s: float = 20
@@ -98,18 +102,20 @@ class Course:
             raise UsageError("This lab cannot stall its stores. Set `lags = true` in its inventory, or give --lag-s 0.")
         changes: Figures = {"reads_per_write": 0, "on_loaded_keys": True, "max_seconds": 86400, "max_writes": 10**8}
         changes |= {} if self.lags and plan.options.lags else {"lag_seconds": None}
-        return named_load("rough", plan.options.pages, plan.options.media - PLANTED, self.rate, **changes)
+        load = named_load(self.load, plan.options.pages, plan.options.media - PLANTED, self.rate, **changes)
+        return dataclasses.replace(load, mbit=None)  # The machines' own network has the cap.
 
 
 class Run:
     """Its `facts` are in the record as run.json, which is written again after each step."""
 
-    def __init__(self, trial: Trial, course: Course, power: Power) -> None:
+    def __init__(self, trial: Trial, course: Course, power: Power, speeds: Figures | None = None) -> None:
         self._trial, self._course, self._power, self._plan = trial, course, power, trial.lab.folder.plan
         options = self._plan.options
         self.facts: Figures = {"machines": len({node.host for node in self._plan.nodes}), "cells": options.shards}
         self.facts |= {"pages": options.pages, "files": options.media, "course": dataclasses.asdict(course)}
-        self.facts |= {"seconds": {}, "failed_steps": {}}
+        self.facts |= {"carry_bytes": options.carry_bytes, "seconds": {}, "failed_steps": {}}
+        self.facts |= {"clock": time.time() - trial.now(), "hosts": _hosts(self._plan, speeds or {})}
 
     def attempt(self, name: str, step: Callable[[], object]) -> bool:
         began = time.monotonic()
@@ -135,7 +141,7 @@ class Run:
             told = "; ".join(f"{name}: {p['least']} to {p['most']} on {p['machines']}" for name, p in parts.items())
             console.print(f"{trial.now():7.1f} s  {told}", soft_wrap=True)
 
-    def take_steps(self) -> None:
+    def take_steps(self, after_each: Callable[[str], None] = lambda _: None) -> None:
         trial, course = self._trial, self._course
         absent = {node.host for node in silent(silent(self._plan.select(role="meter")))}
         self.facts["absent"] = [node.name for node in self._plan.nodes if node.host in absent]
@@ -146,7 +152,7 @@ class Run:
             sites = (course.reads_at,) if course.reads_at else SITES
             steps = Steps(trial, crowd, self._power, absent, course.reads, sites)
             doing: dict[str, Callable[[], None]] = {
-                "filling": lambda: self.facts.update(filling=steps.wait_for_filling()),
+                "filling": lambda: self.facts.update(filling=steps.fill()),
                 "warm_up": steps.warm_up,
                 "steady": lambda: steps.steady(course.steady_s),
                 "switches": lambda: steps.switch(course.switches),
@@ -156,16 +162,36 @@ class Run:
             }
             try:
                 for name in (name for name in doing if name not in STEPS or name in course.steps):
-                    if not self.attempt(name, doing[name]) and not self.attempt("mending", steps.mend):
+                    if trial.now() > course.limits_s["all"]:
+                        trial.premise(False, f"there is time for the step `{name}`")
+                    elif not self.attempt(name, doing[name]) and not self.attempt("mending", steps.mend):
                         break
+                    after_each(name)
             finally:
                 steps.end()
 
 
-def conduct(lab: Lab, folder: Path, course: Course, power: Power) -> None:
+def _hosts(plan: Plan, speeds: Figures) -> Figures:
+    """Each under its meter's name, with the speeds that were probed at its address."""
+    hosts = {}
+    for host in plan.select(role="meter"):
+        nodes = [node for node in plan.nodes if node.host == host.host and node != host]
+        cells = sorted({cell for node in nodes if (cell := cell_of(plan, node)) is not None})
+        hosts[host.name] = {"nodes": [node.name for node in nodes], "cells": cells, **speeds.get(host.host, {})}
+    return hosts
+
+
+def conduct(
+    lab: Lab,
+    folder: Path,
+    course: Course,
+    power: Power,
+    speeds: Figures | None = None,
+    after_each: Callable[[str], None] = lambda _: None,
+) -> None:
     """Wait for a lab that is still loading, take every step, and leave the record in that folder, unjudged."""
     trial = Trial(lab, folder, course.workload(lab.folder.plan), words.log_step)
-    run = Run(trial, course, power)
+    run = Run(trial, course, power, speeds)
     with ExitStack() as closing:
 
         def begin() -> None:
@@ -173,5 +199,6 @@ def conduct(lab: Lab, folder: Path, course: Course, power: Power) -> None:
             closing.enter_context(trial.running("bench-scale", course.untested))
 
         if run.attempt("loading", begin):
-            run.take_steps()
+            run.take_steps(after_each)
             run.attempt("closing", closing.close)
+            collect(trial, "closing")

@@ -35,7 +35,7 @@ def _central(cells: int) -> list[Machine]:
 def _packed(cells: int) -> list[Machine]:
     """A cell's readers are beside its web processes, so that a held read crosses no network."""
     front = Machine(6, ("web", "web", "web", "reader", "reader", "reader", "cache", "blobs"))
-    primary, replica = Machine(3, ("rows", "auditor", "blobs")), Machine(4, ("rows", "content", "blobs"))
+    primary, replica = Machine(4, ("rows", "auditor", "blobs")), Machine(4, ("rows", "content", "blobs"))
     return _central(cells) + [front, primary, replica] * cells
 
 
@@ -92,7 +92,8 @@ RUNS = {
 
 
 def inventory(shape: Shape, machines: Mapping[str, Sequence[str]], **settings: Any) -> str:
-    """A machine is given as NAME, or as NAME:CORES in any order. Those beyond the need are left out."""
+    """A machine is given as NAME, or as NAME:CORES in any order. The first of a size get the central roles, and those
+    beyond the need are left out."""
     hosts = []
     for place, wanted in shape.machines(len(machines["clients"])).items():
         if (count := len(machines[place])) < len(wanted):

@@ -13,9 +13,9 @@ from siteswitch_lab.scale import layout
 from siteswitch_lab.scale.power import Loopback
 
 
-def inventory_of(shape: layout.Shape, hosts: Iterator[str]) -> str:
+def inventory_of(shape: layout.Shape, hosts: Iterator[str], *, lags: bool = False) -> str:
     names = {place: list(itertools.islice(hosts, len(wanted))) for place, wanted in shape.machines().items()}
-    return layout.inventory(shape, names, lags=False)
+    return layout.inventory(shape, names, lags=lags)
 
 
 @contextmanager

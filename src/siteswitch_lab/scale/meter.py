@@ -1,4 +1,4 @@
-"""Tells how much processor time and memory the nodes on its machine have used, and what they have warned of."""
+"""Tells how much processor time and memory the nodes on its machine have used, and what they have logged."""
 
 import json
 import os
@@ -17,6 +17,7 @@ from siteswitch_lab import processes
 from siteswitch_lab.folder import Folder
 from siteswitch_lab.link import control
 from siteswitch_lab.plan import Node
+from siteswitch_lab.scale.counters import Counters
 from siteswitch_lab.scale.service import ask_all, serve
 from siteswitch_lab.servers import server_for
 
@@ -24,22 +25,35 @@ Reading = dict[str, tuple[float, float, float, int]]
 """By node: when, its processor seconds, those of its whole machine, and the memory that it shares with nothing."""
 
 
-_WARNING = re.compile(r"^.*\b(?:WARN|WARNING|ERROR|FATAL|PANIC|Traceback)\b.*$", re.MULTILINE)
+_WARNING = re.compile(r'^.*\b(?:WARN|WARNING|ERROR|FATAL|PANIC|Traceback|level":"(?:warning|error))\b.*$', re.MULTILINE)
+_FINISHED = re.compile(r'^\{"time":([\d.]+),.*"message":"cell (\d+): (\w+) finished', re.MULTILINE)
 _NUMBERS = re.compile(r"\d+")
 _LOG_BYTES = 1 << 20
 _KINDS_OF_WARNING = 8
 
 
 class _Meter:
-    def __init__(self, folder: Folder, _: Node) -> None:
-        self._folder = folder
+    def __init__(self, folder: Folder, node: Node) -> None:
+        self._folder, self._name, self._counters = folder, node.name, Counters(folder.plan_file.stat().st_mtime)
         self._read_to = defaultdict(int, {log.stem: log.stat().st_size for log in folder.logs.iterdir()})
         self._servers = [server_for(folder, node) for node in folder.plan.local if node.role != "meter"]
 
     def __call__(self, order: dict[str, Any]) -> Any:
         if "loading" in order:
             return self._loading()
-        return {"usage": self._usage(), "warnings": [*self._warnings()] if order["warnings"] else []}
+        return {"usage": self._usage(), "news": self._news() if order["news"] else None}
+
+    def _news(self) -> dict[str, Any]:
+        """Since the last call."""
+        logs, timings = dict(self._logs()), self._folder.timings
+        found = (line for text in logs.values() for line in _FINISHED.findall(text))
+        return {
+            "machine": self._name,
+            "loaded_at": timings.stat().st_mtime if timings.exists() else None,
+            "samples": self._counters.take(),
+            "finished": [(what, int(cell), float(at)) for at, cell, what in found],
+            "warnings": [warning for name, text in logs.items() for warning in _warnings(name, text)],
+        }
 
     def _loading(self) -> dict[str, float]:
         folder = self._folder
@@ -63,26 +77,29 @@ class _Meter:
                 reading[server.node.name] = time.monotonic(), seconds, machine, memory
         return reading
 
-    def _warnings(self) -> Iterator[dict[str, Any]]:
-        """Since the last call, with those that differ only in numbers counted as one."""
+    def _logs(self) -> Iterator[tuple[str, str]]:
         names = [control.NAME, *(server.node.name for server in self._servers)]
         for name in (name for name in names if self._folder.log(name).exists()):
             with self._folder.log(name).open("rb") as log:
                 log.seek(max(self._read_to[name], log.seek(0, os.SEEK_END) - _LOG_BYTES))
-                lines = _WARNING.findall(log.read().decode(errors="replace"))
+                yield name, log.read().decode(errors="replace")
                 self._read_to[name] = log.tell()
-            kinds = defaultdict(list)
-            for line in lines:
-                kinds[_NUMBERS.sub("", line)[:100]].append(line)
-            for alike in sorted(kinds.values(), key=len, reverse=True)[:_KINDS_OF_WARNING]:
-                yield {"node": name, "times": len(alike), "first": alike[0][:400]}
 
 
-def read_all(folder: Folder, *, warnings: bool = False) -> tuple[Reading, list[dict[str, Any]]]:
+def _warnings(node: str, log: str) -> Iterator[dict[str, Any]]:
+    """Those that differ only in numbers count as one."""
+    kinds = defaultdict(list)
+    for line in _WARNING.findall(log):
+        kinds[_NUMBERS.sub("", line)[:100]].append(line)
+    for alike in sorted(kinds.values(), key=len, reverse=True)[:_KINDS_OF_WARNING]:
+        yield {"node": node, "times": len(alike), "first": alike[0][:400]}
+
+
+def read_all(folder: Folder, *, news: bool = False) -> tuple[Reading, list[dict[str, Any]]]:
     addresses = [node.address for node in folder.plan.select(role="meter")]
-    parts = ask_all(folder, addresses, {"warnings": warnings}).values()
+    parts = ask_all(folder, addresses, {"news": news}).values()
     reading = {name: values for part in parts for name, values in part["usage"].items()}
-    return reading, [warning for part in parts for warning in part["warnings"]]
+    return reading, [part["news"] for part in parts if news]
 
 
 def loading(folder: Folder) -> dict[str, Any]:

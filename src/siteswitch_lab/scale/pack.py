@@ -25,6 +25,8 @@ def pack(archive: Path) -> None:
         str(path) for file in (Path(nft), *libraries) for path in (file.parent.resolve() / file.name, file.resolve())
     }
     left_out = [f"{sys.prefix}/{part}" for part in _FOR_DEVELOPERS] + [f"{servers}/{part}" for part in _UNUSED_BY_NODES]
+    if not Path(sys.base_prefix).is_relative_to("/usr"):  # This Python is not the system's.
+        files.add(sys.base_prefix)
     archive.parent.mkdir(parents=True, exist_ok=True)
     tar = ["tar", "--create", "--use-compress-program=zstd -9 -T3", f"--file={archive.absolute()}"]
     run([*tar, *(f"--exclude={path}" for path in left_out), sys.prefix, str(servers), *sorted(files)])

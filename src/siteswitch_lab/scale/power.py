@@ -1,7 +1,6 @@
 """Who cuts and restores machines' power in a large run: a program of the user's, someone outside, or the lab itself."""
 
 import json
-import os
 import shlex
 import subprocess
 import sys
@@ -14,7 +13,7 @@ from typing import Any
 
 from siteswitch_lab.errors import LabError
 from siteswitch_lab.lab import Lab
-from siteswitch_lab.plan import CARRY_VARIABLE, Node, Plan
+from siteswitch_lab.plan import Node, Plan
 from siteswitch_lab.servers.base import accepts_connections
 from siteswitch_lab.waiting import in_parallel
 
@@ -69,14 +68,7 @@ class Loopback(Power):
         if action == "off":
             return in_parallel(Lab.down, [Lab(self._folder / host) for host in hosts])
         with (self._folder / "joins.log").open("ab") as log:
-            join = [
-                sys.executable,
-                "-m",
-                "siteswitch_lab",
-                "join",
-                "--carry-bytes",
-                os.environ.get(CARRY_VARIABLE) or "0",
-            ]
+            join = [sys.executable, "-m", "siteswitch_lab", "join"]
             joins = {host: subprocess.Popen([*join, *self.options(host)], stdout=log, stderr=log) for host in hosts}
         if failed := [host for host, process in joins.items() if process.wait()]:
             raise LabError(f"{', '.join(failed)} could not join. See {log.name}.")

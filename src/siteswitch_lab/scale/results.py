@@ -10,21 +10,22 @@ from siteswitch_lab.bench.base import Figures, is_error, load_writes
 from siteswitch_lab.bench.emergency import emergency_figures
 from siteswitch_lab.bench.pause import switch_figures
 from siteswitch_lab.judge.record import Call, Record
+from siteswitch_lab.scale.account import Account, Link, Machines
 from siteswitch_lab.scale.phases import write_figures
 from siteswitch_lab.scale.steps import PLANTED, SKEWS
 
 _WHOLE_RATE = 0.999
 """Reads are counted by whole seconds on many machines, so the count of a wholly served load varies this much."""
+LINK = Link(0.08, 125e6)
+"""The brief's: 80 ms and 1,000 Mbit/s."""
 
 
-def figures(folder: Path, record: Record) -> Figures:
+def figures(folder: Path, record: Record, link: Link = LINK) -> Figures:
     facts: Figures = msgspec.json.decode((folder / "run.json").read_bytes())
-    path, writes = folder / "phases.jsonl", load_writes(record)
-    lines = msgspec.json.Decoder().decode_lines(path.read_bytes()) if path.exists() else []
-    phases = {line.pop("phase"): line for line in lines}
+    writes, phases = load_writes(record), {line.pop("phase"): line for line in _lines(folder / "phases.jsonl")}
     for name, phase in phases.items():
         start, end = phase["span"]
-        phase["writes"] = write_figures(writes, phase["span"])  # Now with the slowest.
+        phase["writes"] = write_figures(writes, phase)  # Now with the slowest.
         if name.startswith("switch"):
             phase |= switch_figures(Record(writes, [step for step in record.steps if start <= step.start < end]))
         elif name == "lost_machines":
@@ -35,7 +36,13 @@ def figures(folder: Path, record: Record) -> Figures:
         puts = (c for c in writes if c.method == "PUT" and c.acknowledged and c.epoch == failover.result["epoch"])
         emergency["open_puts_seconds"] = min((round(put.end - failover.start, 3) for put in puts), default=None)
         emergency["reported_keys"] = sum(emergency["findings"].values())
-    return facts | {"table": _table(phases, emergency, facts["course"]), "phases": phases, "emergency": emergency}
+    account = Account(facts, record, writes, Machines(facts, _lines(folder / "machines.jsonl")), link)
+    tables = {"table": _table(phases, emergency, facts["course"]), "where_the_time_goes": account.rows(phases)}
+    return tables | facts | {"phases": phases, "emergency": emergency}
+
+
+def _lines(path: Path) -> list[Figures]:
+    return msgspec.json.Decoder().decode_lines(path.read_bytes()) if path.exists() else []
 
 
 def _other_cells(phase: Figures, writes: list[Call], cells: int) -> Figures:
@@ -74,20 +81,22 @@ def _table(phases: Figures, emergency: Figures, course: Figures) -> Figures:
     for skew in SKEWS:
         steady = phases.get(f"steady_{skew}")
         at_least(f"reads_per_second_at_zipf_{skew}", rate, _at(steady, "reads", "per_second"))
-        at_most(f"read_p99_ms_at_zipf_{skew}", 50, _at(steady, "reads", "p99_ms"))
-        at_most(f"page_put_p99_ms_at_zipf_{skew}", 200, _at(steady, "writes", "latency_ms", "page", "p99"))
+        at_most(f"read_p99_ms_at_zipf_{skew}", 100, _at(steady, "reads", "p99_ms"))
+        at_most(f"page_put_p99_ms_at_zipf_{skew}", 250, _at(steady, "writes", "latency_ms", "page", "p99"))
     switches, reads = phases.get("switches"), _at(phases, "switches", "reads")
     at_least("switches_done", course["switches"], _at(switches, "done"))
+    table["switches_given_again"] = {"value": switches and switches.get("refused", 0) + switches.get("aborted", 0)}
     at_most("worst_pause_seconds", 0.5, _at(switches, "pause", "worst"))
     at_most("failed_writes_in_switches", 0, _at(switches, "writes", "errors"))
     at_least(
         "reads_served_in_switches", 0.9999, reads and _served(reads["errors"], reads["errors"] + reads["answered"])
     )
-    at_most("puts_open_seconds", 2, emergency.get("open_puts_seconds"))
-    at_most("report_seconds", 5, emergency.get("report_seconds"))
+    at_most("puts_open_seconds", 1.5, emergency.get("open_puts_seconds"))
+    at_most("report_seconds", 4, emergency.get("report_seconds"))
     table["reported_keys"] = {"value": emergency.get("reported_keys")}
     at_least("survivor_reads_per_second", rate, _at(phases, "survivor", "reads", "per_second"))
-    at_most("rejoin_and_repair_seconds", 30, emergency.get("repair_seconds"))
+    at_most("survivor_read_p99_ms", 100, _at(phases, "survivor", "reads", "p99_ms"))
+    at_most("rejoin_and_repair_seconds", 60, emergency.get("repair_seconds"))
     at_most("stores_compared_seconds", 300, _at(phases, "filling_and_comparing", "compared_after_seconds"))
     at_least("planted_losses_found", PLANTED, _at(phases, "filling_and_comparing", "planted_found"))
     for kind in ("reads", "writes"):

@@ -1,4 +1,4 @@
-"""The steps of a large run. Reads go on throughout. Edits stop only while the run waits for web processes to fill."""
+"""The steps of a large run. Reads and edits go on throughout, once the web processes have filled."""
 
 import copy
 import math
@@ -17,7 +17,7 @@ from siteswitch.protocol.keys import key_hash
 from siteswitch.stores.object_names import name_of
 from siteswitch_lab import http, seed
 from siteswitch_lab.bench.base import Figures
-from siteswitch_lab.bench.pause import switch_to_and_fro
+from siteswitch_lab.bench.pause import AFTERMATH_SECONDS
 from siteswitch_lab.drills.backdoor import Backdoor
 from siteswitch_lab.drills.base import stall, unstall
 from siteswitch_lab.judge.client import TIMEOUT_SECONDS
@@ -26,9 +26,9 @@ from siteswitch_lab.judge.trial import RECOVERY_SECONDS, Trial
 from siteswitch_lab.judge.workload import key_at
 from siteswitch_lab.link import control
 from siteswitch_lab.link.conditions import COPIED_STORES
-from siteswitch_lab.plan import SITES, STORE_ROLES, Node
+from siteswitch_lab.plan import SITES, STORE_ROLES, Node, Plan
 from siteswitch_lab.scale.crowd import Crowd
-from siteswitch_lab.scale.phases import Phases
+from siteswitch_lab.scale.phases import Phases, collect
 from siteswitch_lab.scale.power import Power, silent
 from siteswitch_lab.servers.garage import cluster_of
 from siteswitch_lab.servers.patroni import Patroni
@@ -42,6 +42,7 @@ _STRAGGLING_S = 45
 _WARM_UP_S = 10
 _RAMP, _RAMP_STEP_S, _LEAST_RAMPED_RATE = (0.25, 0.5), 25, 200
 _APART_S = 5
+_SWITCH_TRIES = 4
 _AFTER_FAILOVER_S = 10
 _PLANTING_S = 2
 _RECORDING_S = 2
@@ -62,7 +63,7 @@ class Steps:
         self._trial, self._crowd, self._power, self._reads, self._sites = trial, crowd, power, reads, sites
         self._plan, self.phases = trial.lab.folder.plan, Phases(trial, crowd)
         self._nodes = [node for node in self._plan.nodes if node.host not in absent]
-        self._side, self._ended = ThreadPoolExecutor(3), threading.Event()
+        self._side, self._ended = ThreadPoolExecutor(4), threading.Event()
         self._edits: ExitStack | None = None
         self._off: tuple[Future[float], list[str], list[str]] | None = None
         """A cut that has been asked for and not undone, with its targets and their hosts."""
@@ -129,25 +130,36 @@ class Steps:
             gone = {node.host for node in waiting if node.role == "meter"}
             self._nodes = [node for node in self._nodes if node.host not in gone]
 
-    def wait_for_filling(self) -> Figures:
-        waiting, start = [node.address for node in self._nodes if node.role == "web"], self._trial.now()
-        few, deadline = _STRAGGLERS * len(waiting), math.inf
+    def wait_for_filling(self, serving: dict[str, float] | None = None) -> Figures:
+        """It notes in `serving` when each web process first did."""
+        waiting, start = [node for node in self._nodes if node.role == "web"], self._trial.now()
+        few, deadline, serving = _STRAGGLERS * len(waiting), math.inf, {} if serving is None else serving
         with ThreadPoolExecutor(64) as pool:
-            while waiting and self._trial.now() < deadline:
-                waiting = [web for web, up in zip(waiting, pool.map(_serves, waiting), strict=True) if not up]
-                if len(waiting) <= few:
+            while waiting and self._trial.now() < deadline and not self._ended.is_set():
+                answers = zip(waiting, pool.map(_serves, waiting), strict=True)
+                serving.update((web.name, self._trial.now()) for web, up in answers if up)
+                if len(waiting := [web for web in waiting if web.name not in serving]) <= few:
                     deadline = min(deadline, self._trial.now() + _STRAGGLING_S)
                 time.sleep(bool(waiting))
-        return {"waited_seconds": round(self._trial.now() - start, 1), "not_serving": waiting}
+        waited = {"waited_from": start, "waited_seconds": round(self._trial.now() - start, 1)}
+        return waited | {"not_serving": [web.name for web in waiting], "serving_at": serving}
 
-    def warm_up(self) -> None:
+    def fill(self) -> Figures:
+        """The edits rise meanwhile. A Cassandra node that has just started needs far more processor for each."""
+        trial, serving = self._trial, dict[str, float]()
+        filling = self._side.submit(self.wait_for_filling, serving)
+        collect(trial, "loading")
         for skew in SKEWS:
             self._crowd.set_rate(0, skew)  # The readers work out each skew's weights.
-        # A Cassandra node that has just started needs several times the processor for each write.
-        for rate in (self._trial.workload.writes_per_second * share for share in _RAMP):
+        while not filling.done() and len(serving) < len(self._plan.select(role="web")) / 2:
+            time.sleep(0.2)
+        for rate in (trial.workload.writes_per_second * share for share in _RAMP):
             if rate >= _LEAST_RAMPED_RATE:
-                with self._trial.load(writes_per_second=rate):
+                with trial.load(writes_per_second=rate):
                     time.sleep(_RAMP_STEP_S)
+        return filling.result()
+
+    def warm_up(self) -> None:
         self._edit()
         with self.phases.measured("warm_up"):
             self._crowd.set_rate(self._reads, SKEWS[0], self._sites)
@@ -163,20 +175,32 @@ class Steps:
     def switch(self, times: int) -> None:
         self._resume()
         with self.phases.measured("switches") as figures:
-            figures["done"] = 0
             for _ in range(times):
-                writer = self._trial.writer
-                switch_to_and_fro(self._trial, 1, _APART_S)
-                figures["done"] += self._trial.writer != writer
+                self._switch(figures)
+
+    def _switch(self, figures: Figures) -> None:
+        """An operator would give a switch again that was refused or aborted. The figures count each outcome."""
+        trial = self._trial
+        for tries_left in reversed(range(_SWITCH_TRIES)):
+            trial.lift_lags()
+            step = trial.command("switch", "--to", trial.standby)
+            outcome = str(step.result.get("outcome"))
+            figures[outcome] = figures.get(outcome, 0) + 1
+            trial.require(step, "done", *(("refused", "aborted") if tries_left else ()))
+            time.sleep(AFTERMATH_SECONDS)
+            trial.draw_lags()
+            # A fixed wait would meet the lags, and every timer of the harness, at the same point each time.
+            time.sleep(_APART_S - AFTERMATH_SECONDS + trial.dice.uniform(-1, 1))
+            if outcome == "done":
+                return
 
     def lose_the_writer(self, old: str, lag_s: float, comparing_s: float) -> None:
         """That site is first made the writer. It is repaired, and then writes again."""
         trial, stalled = self._trial, COPIED_STORES if lag_s else ()
         self._resume()
         if trial.writer != old:
-            trial.lift_lags()
-            trial.switch()
-            trial.draw_lags()
+            with self.phases.measured("switch_to_the_site_to_lose") as figures:
+                self._switch(figures)
         survivor = trial.target.other(old)
         at = time.monotonic() + max(lag_s, self._power.notice_s, _PLANTING_S)
         cut = self._cut_power([old], at)
@@ -185,16 +209,16 @@ class Steps:
             stall(trial, *stalled)
             wait([cut], max(0, at - _PLANTING_S - time.monotonic()))
             planted = self._plant_losses(survivor) if stalled else set()
-        with self.phases.measured("power_cut"):
+        with self.phases.measured("power_cut", down=old):
             cut.result()
             moving = self._side.submit(self._crowd.set_rate, self._reads, SKEWS[-1], [survivor])
             planted = planted or self._plant_losses(survivor)  # Until now, the auditors would have restored them.
             failover = trial.failover()
             moving.result()
         comparing = self._side.submit(self._await_comparison, failover, comparing_s)
-        with self.phases.measured("survivor"):
+        with self.phases.measured("survivor", down=old):
             time.sleep(_AFTER_FAILOVER_S)
-        with self.phases.measured("survey_and_restart"):
+        with self.phases.measured("survey_and_restart", down=old):
             if self._plan.options.lags:
                 with control.holding(trial.lab.folder, [old]):
                     pass  # What the dead site sent, and the links still hold, is lost.
@@ -203,7 +227,8 @@ class Steps:
             trial.survey(failover)
             self._restore_power()
             unstall(trial, *stalled)
-        with self.phases.measured("rejoin"):
+        filling = self._side.submit(self.wait_for_filling)
+        with self.phases.measured("rejoin", down=old):
             trial.rejoin()
         with self.phases.measured("filling_and_comparing") as figures:
             figures["compared_after_seconds"] = compared = comparing.result()
@@ -212,12 +237,11 @@ class Steps:
             trial.premise(bool(compared), "a comparison that ends, and so could find the planted losses")
             if compared:
                 trial.expect(lines >= planted, "the report lists the planted losses", planted - lines)
-            figures |= self.wait_for_filling()
-            self._stop_editing()
+            figures |= filling.result()
         self._resume()
-        with self.phases.measured("switch_back"):
+        with self.phases.measured("switch_back") as figures:
             time.sleep(_SWITCHING_BEFORE_S)
-            switch_to_and_fro(trial, 1, _APART_S)
+            self._switch(figures)
 
     def _plant_losses(self, site: str) -> set[Key]:
         options, info = self._plan.options, copy.deepcopy(self._trial.info)
@@ -253,13 +277,14 @@ class Steps:
         wait([cut], max(0, at - _SWITCHING_BEFORE_S - time.monotonic()))
         with self.phases.measured("lost_machines") as figures:
             figures["lost"] = [node.name for node in lost]
-            figures["cells_hit"] = sorted({cell for node in lost if (cell := self._cell_of(node)) is not None})
+            figures["cells_hit"] = sorted({cell for node in lost if (cell := cell_of(self._plan, node)) is not None})
             trial.lift_lags()
             while not cut.done():
                 # A site that has lost every database cannot record a refusal, and must then answer "unknown".
-                # One that loses a whole shard just after it took over must say that it takes no write.
+                # One that loses a whole shard, or every guard, just after it took over must say that it cannot write.
                 shards = (self._plan.shard(trial.standby, number) for number in range(self._plan.options.shards))
-                cannot_write = any(all(node in lost for node in shard) for shard in shards)
+                needed = (*shards, self._plan.select(trial.standby, "web"), self._plan.select(trial.standby, "cache"))
+                cannot_write = any(all(node in lost for node in nodes) for nodes in needed)
                 cannot_record = all(node in lost for node in self._plan.select(trial.standby, "rows"))
                 step = trial.command("switch", "--to", trial.standby, "--drain-timeout-s", "15")
                 outcome, reason = step.result.get("outcome"), str(step.result.get("reason"))
@@ -279,7 +304,7 @@ class Steps:
             trial.settle()
             if struck:  # That order must stand in no later one's way.
                 wait_for(trial.lab.folder, "the standby to be ready", self._standby_is_ready, seconds=RECOVERY_SECONDS)
-                trial.switch()
+                self._switch({})
             trial.draw_lags()
 
     def _standby_is_ready(self) -> bool:
@@ -293,22 +318,13 @@ class Steps:
         leader = Patroni(self._trial.lab.folder, members[0]).leader() if plan.has_patroni(site) else members[0].name
         chosen = {node.host for node in members if node.name == leader}
         webs = [node for node in self._nodes if node.role == "web" and node.place != site]
-        chosen.add(max(webs, key=lambda web: self._cell_of(web) == plan.shard_of(members[0])).host)
+        chosen.add(max(webs, key=lambda web: cell_of(plan, web) == plan.shard_of(members[0])).host)
         others = list(
             dict.fromkeys(node.host for node in self._nodes if node.place in SITES and node.host not in chosen)
         )
         wanted = math.ceil(len({node.host for node in plan.nodes}) * _LOST_SHARE)
         chosen.update(random.Random(0).sample(others, max(0, wanted - len(chosen))))
         return [node for node in self._nodes if node.host in chosen]
-
-    def _cell_of(self, node: Node) -> int | None:
-        """None for a node that serves them all."""
-        plan = self._plan
-        if node.role == "blobs" and plan.options.bucket_per_shard:
-            return cluster_of(plan, node)
-        if node.role == "rows" or (node.role in ("web", "cache") and plan.options.cells):
-            return node.index * plan.options.shards // len(plan.select(node.place, node.role))
-        return None
 
     def raise_reads(self, p99_ms: float, most: float) -> None:
         self._stop_editing()
@@ -325,12 +341,21 @@ class Steps:
                 return
 
 
+def cell_of(plan: Plan, node: Node) -> int | None:
+    """None for a node that serves them all."""
+    if node.role == "blobs" and plan.options.bucket_per_shard:
+        return cluster_of(plan, node)
+    if node.role == "rows" or (node.role in ("web", "cache") and plan.options.cells):
+        return node.index * plan.options.shards // len(plan.select(node.place, node.role))
+    return None
+
+
 def _remove(bucket: S3Store, name: str) -> bool:
     bucket.delete(name)
     return True
 
 
-def _serves(address: str) -> bool:
+def _serves(web: Node) -> bool:
     with suppress(OSError):
-        return bool(http.get(f"http://{address}/serving"))
+        return bool(http.get(f"http://{web.address}/serving"))
     return False

@@ -19,7 +19,7 @@ from siteswitch_lab.judge.record import Call, Key, Phase
 from siteswitch_lab.scale import service
 
 _KEYS_PER_CALL = 1000
-_WIDTH = 8
+_WIDTH = 20
 """The reads under way for each web process, which is serving the load meanwhile."""
 _READING_S, _PATIENCE_S = 10, 30
 
