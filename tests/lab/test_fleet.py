@@ -60,7 +60,7 @@ def test_a_run_in_cells_ends_and_is_judged_though_a_machine_is_missing_and_a_ste
     """The test cuts the power. The missing machine has a primary, an auditor and a Garage node."""
     shape = dataclasses.replace(layout.RUNS["C"], cells=2, data_share=0.001)
     course = ["--rate=60", "--reads=600", "--switches=2", "--steady-s=30", "--lag-s=0", "--notice-s=5"]
-    course += ["--limit-s", "steady", "40", f"--out={tmp_path}"]
+    course += ["--no-repair", "--limit-s", "steady", "40", f"--out={tmp_path}"]
     with loopback.machines(lambda hosts: loopback.inventory_of(shape, hosts)) as (folder, plan), ExitStack() as stack:
         power, missing, actions = Loopback(folder), plan.select("east", "rows")[0].host, []
 
@@ -89,6 +89,14 @@ def test_a_run_in_cells_ends_and_is_judged_though_a_machine_is_missing_and_a_ste
     assert list(result["failed_steps"]) == ["steady"] and "east-rows-0" in result["absent"]
     assert all(line["value"] is not None for line in result["table"].values()), result["table"]
     assert result["table"]["planted_losses_found"]["met"] and result["table"]["switches_done"]["met"]
+    timed = {name for name, row in result["where_the_time_goes"].items() if row.get("last")}
+    assert timed >= {
+        "loading",
+        "switch: the pause",
+        "failover: the report",
+        "comparing the stores",
+        "rejoin and repair",
+    }
     lost = result["phases"]["lost_machines"]
     assert {name.split("-")[1] for name in lost["lost"]} >= {"rows", "web", "reader"}
     assert lost["reads"]["unsent"] > 0
