@@ -6,3 +6,8 @@ Each rung's question was written before its machines were started. [The steps](R
 
 **Question.** At the product's defaults, does one full cell get through every step on cold disks and a real network, with the loss of two machines? How long does its comparison take, and what does it wait for?
 Do the machines' own counters give a sound account of where the time goes? One shared machine cannot say, since its disks are warm and its counters mix all the roles.
+
+## Forty thin cells, bare
+
+**Question.** With nothing carried, are 60,000 lost writes among forty cells reported and repaired, and in how long? Do the puts that wait for old leases swamp the keepers, as the simulator says?
+In one cell, a host kept over half of one machine's time for ten minutes. How many of ninety are starved like that, and does a run get through its phases in spite of them?
