@@ -11,3 +11,8 @@ Do the machines' own counters give a sound account of where the time goes? One s
 
 **Question.** With nothing carried, are 60,000 lost writes among forty cells reported and repaired, and in how long? Do the puts that wait for old leases swamp the keepers, as the simulator says?
 In one cell, a host kept over half of one machine's time for ten minutes. How many of ninety are starved like that, and does a run get through its phases in spite of them?
+
+## Forty thin cells, carried
+
+**Question.** Carried puts are the default, and have never run among forty real cells. Do the scribe and the keepers take 2,000 parcels a second through a stall and a failover, and do the new write path and the moves that wait for no lease
+keep every promise there? A collapse would waste the run at the full size.

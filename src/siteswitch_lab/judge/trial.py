@@ -6,7 +6,9 @@ import socket
 import threading
 import time
 from collections.abc import Callable, Collection, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -51,6 +53,7 @@ class Trial:
         self.target = Target(urls, time.monotonic(), options.shards * (options.cells and workload.on_loaded_keys))
         self._keys = Written(lab.folder, folder).keys if workload.on_loaded_keys else workload.keys
         self.now, self.sweep = self.target.now, clients.sweep
+        self.sweeps_together = False  # Of both sites, where other machines make them.
         self.writer = ""
         self.failovers: list[Step] = []
         self._tell = tell
@@ -193,8 +196,8 @@ class Trial:
         last: dict[Key, dict[str, Call]] = {}
         for attempt in range(REREADS):
             time.sleep(attempt * 0.5)
-            for site in sites:
-                reads = self.sweep(self.target, site, phase, keys)
+            sweep, pool = partial(self.sweep, self.target, phase=phase, keys=keys), ThreadPoolExecutor()
+            for site, reads in zip(sites, (pool.map if self.sweeps_together else map)(sweep, sites), strict=True):
                 record.append(self.folder / "calls-sweeps.jsonl", reads, Call)
                 for read in reads:
                     last.setdefault((read.kind, read.key), {})[site] = read

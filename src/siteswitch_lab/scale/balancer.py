@@ -1,7 +1,7 @@
 """A reader's connections to the web processes. It speaks HTTP itself: a library would cost several times the rest.
 
 Like deploy/haproxy-cells.cfg, it routes by key in a lab with cells, spreads the hottest keys, passes over a process
-that is not serving, and asks a second process when the first gives no answer. After a 503 it asks the other site.
+that is not serving promptly, and asks a second when the first gives no answer. After a 503 it asks the other site.
 """
 
 import asyncio
@@ -87,7 +87,7 @@ class _Web:
         self._all: set[_Connection] = set()
         self._opening: set[asyncio.Task[None]] = set()
         self._waiting: deque[Read] = deque()
-        self.up = True
+        self.up = self.prompt = True
 
     def send(self, read: Read) -> None:
         if self._idle:
@@ -128,24 +128,25 @@ class _Web:
             self.site.ended(self, self._waiting.popleft(), NO_ANSWER)
 
     def doubt(self) -> None:
-        """Ask whether it is serving, until it is."""
+        """Ask whether it is serving promptly, until it is."""
         if self._probing is None:
             self._probing = asyncio.create_task(self._probe())
 
     async def _probe(self) -> None:
-        while not await self._is_serving():
-            self.up = False
+        while not await self._says(b"/serving?prompt"):
+            self.prompt = False
+            self.up = await self._says(b"/serving")
             await asyncio.sleep(_PROBE_S)
-        self.up = True
+        self.up = self.prompt = True
         await asyncio.sleep(_PROBE_S)
         self._probing = None
 
-    async def _is_serving(self) -> bool:
+    async def _says(self, path: bytes) -> bool:
         with suppress(OSError):
             async with asyncio.timeout(TIMEOUT_S):
                 reader, writer = await asyncio.open_connection(self._node.host, self._node.port())
                 try:
-                    writer.write(b"GET /serving HTTP/1.1\r\n" + BROWSER)
+                    writer.write(b"GET %b HTTP/1.1\r\n%b" % (path, BROWSER))
                     return (await reader.readline())[9:12] == b"200"
                 finally:
                     writer.close()
@@ -190,10 +191,12 @@ class Site:
     def send(self, read: Read, but: _Web | None = None, *, abroad: bool = False) -> None:
         """With `abroad`, the other site is asked first."""
         for web in () if abroad else self._homes(read):
-            if web.up and web is not but:
+            if web.prompt and web is not but:
                 return web.send(read)
         others = [web for site in self._sites.values() if site.in_use and site is not self for web in site._homes(read)]
-        spares = [web for web in (*others, *self._homes(read), *self._ours) if web.up and web is not but]
+        own = self._homes(read)
+        quick = [web for web in (*others, *own) if web.prompt and web is not but]
+        spares = quick or [web for web in (*own, *others, *self._ours) if web.up and web is not but]
         return (spares[0] if spares else random.choice(self._ours)).send(read)
 
     def _homes(self, read: Read) -> list[_Web]:

@@ -148,7 +148,7 @@ class Run:
         webs = frozenset(f"http://{node.address}" for node in self._plan.select(role="web") if node.host in absent)
         trial.target = dataclasses.replace(trial.target, absent=webs)
         with Crowd(trial, absent) as crowd:
-            trial.sweep = crowd.sweep
+            trial.sweep, trial.sweeps_together = crowd.sweep, True
             sites = (course.reads_at,) if course.reads_at else SITES
             steps = Steps(trial, crowd, self._power, absent, course.reads, sites)
             doing: dict[str, Callable[[], None]] = {
