@@ -16,3 +16,8 @@ In one cell, a host kept over half of one machine's time for ten minutes. How ma
 
 **Question.** Carried puts are the default, and have never run among forty real cells. Do the scribe and the keepers take 2,000 parcels a second through a stall and a failover, and do the new write path and the moves that wait for no lease
 keep every promise there? A collapse would waste the run at the full size.
+
+## The full size
+
+**Question.** At the product's defaults, does the brief's site keep every promise through switches, a power cut, its repair and the loss of 1% of its machines, and where does the time go?
+Forty thin cells got through every phase, carried and bare. One full cell did too, but for a comparison on a machine that had a third of its cores. Neither says how long the slowest of forty full cells takes.

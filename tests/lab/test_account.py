@@ -15,16 +15,16 @@ def key_of(cell):
     return next(f"Page-{n}" for n in range(999) if zlib.crc32(f"page/Page-{n}".encode()) % CELLS == cell)
 
 
-def failover_rows(last_speed=100, **last_shares):
+def failover_rows(last_speed=100, busiest=0, **last_shares):
     """Cell N takes its first put N + 1 seconds after the command, and finishes its report twice as late."""
     hosts, news = {}, []
     for cell in range(CELLS):
         name, is_last = f"west-meter-{cell}", cell == CELLS - 1
         hosts[name] = {"nodes": [f"west-rows-{cell}"], "cells": [cell], "speed": last_speed if is_last else 100}
         shares = {"computing": 20, "sending": 10, "on_disk": 0, "stolen": 0} | (last_shares if is_last else {})
-        second = [100, *shares.values(), 100 - sum(shares.values()), 0, 0]
+        second = [100, *shares.values(), 100 - sum(shares.values()), 0, 0, busiest]
         finished = [("report", cell, CLOCK + 10 + 2 * (cell + 1)), ("report", cell, CLOCK + 5)]
-        samples = [[100 * CLOCK, *[0] * 7], *[second] * 40]
+        samples = [[100 * CLOCK, *[0] * 8], *[second] * 40]
         news.append({"machine": name, "loaded_at": None, "samples": samples, "finished": finished})
     facts = {"hosts": hosts, "clock": CLOCK, "cells": CELLS, "pages": 10, "files": 10}
     puts = [
@@ -43,7 +43,7 @@ def test_a_phase_has_its_half_its_ninety_percent_its_last_and_its_shares():
     assert (puts["finished"], puts["seconds"], puts["least_seconds"]) == ({"of": 10, "half": 5, "90%": 9}, 10, 0.16)
     assert (report["finished"], report["seconds"]) == ({"of": 10, "half": 10, "90%": 18}, 20)
     assert puts["shares"] == {"computing": 0.2, "sending": 0.1, "on_disk": 0, "stolen": 0, "waiting": 0.7}
-    assert any(line.startswith("| failover: puts | 5; 9; 10 | 0.16: ") for line in as_markdown(rows))
+    assert any(line.startswith("| failover: puts | 5; 9; 10 (of 10) | 0.16: ") for line in as_markdown(rows))
 
 
 @pytest.mark.parametrize(
@@ -53,6 +53,7 @@ def test_a_phase_has_its_half_its_ninety_percent_its_last_and_its_shares():
         ({"stolen": 30}, "a slower machine"),
         ({"last_speed": 50, "computing": 40}, "a slower machine"),
         ({"computing": 40}, "more work"),
+        ({"busiest": 90}, "one process with no time to spare"),
         ({"on_disk": 50}, "its disk"),
         ({"sending": 75}, "no idle core"),
     ],

@@ -94,7 +94,7 @@ def test_a_run_in_cells_ends_and_is_judged_though_a_machine_is_missing_and_a_ste
         "loading",
         "switch: the pause",
         "failover: the report",
-        "comparing the stores",
+        "comparing: files",
         "rejoin and repair",
     }
     lost = result["phases"]["lost_machines"]

@@ -20,6 +20,8 @@ _PAGE_BYTES, _INDEXED_FILE_BYTES, _BLOB_NODES = 2048, 888, 3
 """A loaded page's text, and a file's entry in the index that each of a cell's Garage nodes has."""
 _CAUGHT_UP_S = 5
 _LAST = 3
+_ONE_CORE = 0.7
+_WALKS = {"names blobs": "files", "names content": "content", "links": "links"}
 _SLOW, _MORE, _STOLEN, _BUSY, _ON_DISK = 0.85, 1.3, 0.1, 0.85, 0.25
 
 
@@ -71,23 +73,26 @@ class Machines:
         return float(statistics.median([host[probed] for host in self.hosts.values() if probed in host] or [math.inf]))
 
     def why_last(self, names: list[str], span: Span, lost: Iterable[str]) -> Figures:
-        """Of the busiest of these, beside the others with its roles, while the first half were at work."""
+        """Of the least idle of these, beside the others that have its roles."""
         name = min(names, key=lambda name: self.shares([name], span)["waiting"])
         peers = next(alike for alike in self.by_roles(self._samples).values() if name in alike)
         own, speed = self.shares([name], span), self.hosts[name].get("speed", math.inf) / self.typical("speed")
         speed = 1 if math.isnan(speed) else speed
         usual = statistics.median(self.used(peer, span)["computing"] for peer in peers)
         work = speed * self.used(name, span)["computing"] / max(1, usual)
+        busiest = max(self.used(one, span)["busiest"] for one in names) / 100 / max(span[1] - span[0], 0.01)
         causes = {
             "a fault": any(node in lost for one in names for node in self.hosts[one]["nodes"]),
             "a slower machine": own["stolen"] > _STOLEN or (speed < _SLOW and work < _MORE),
             "more work": work >= _MORE,
             "no idle core": own["computing"] + own["sending"] > _BUSY,
+            "one process with no time to spare": busiest > _ONE_CORE,
             "its disk": own["on_disk"] > _ON_DISK,
             "waiting for others": True,
         }
         cause = next(cause for cause, holds in causes.items() if holds)
-        return {"cause": cause, "machine": name, "speed": round(speed, 2), "work": round(work, 2), "shares": own}
+        ratios = {"speed": speed, "work": work, "busiest_process": busiest}
+        return {"cause": cause, "machine": name, "shares": own} | {of: round(ratio, 2) for of, ratio in ratios.items()}
 
 
 class Account:
@@ -208,16 +213,13 @@ class Account:
                 waiting_for=waits,
                 command_seconds=round(failover.end - start, 3),
             ),
-            "comparing the stores": self._row(
-                start,
-                self._logged(site, "comparison", (start, start + (compared or math.inf))),
-                [site],
-                (index_s, "a cell's index of files, read once from its three disks"),
-                waiting_for="the stores' listings",
-                command_seconds=compared,
-            ),
             "filling the old site": self._filling(later, [peer_of(site)]),
         }
+        for walk, title in _WALKS.items():
+            ends = self._logged(site, walk, (start, later.get("span", [math.inf])[-1]))
+            least = index_s, "a cell's index of files, read once from its three disks, with the rest beside that"
+            more = {"waiting_for": "the stores' answers", "command_seconds": compared}
+            rows[f"comparing: {title}"] = self._row(start, ends, [site], least, **more)
         for rejoin in self._done("rejoin")[:1]:
             rows["rejoin and repair"] = self._rejoin(rejoin, site, phases)
         return rows
@@ -292,8 +294,10 @@ def as_markdown(rows: Figures) -> Iterator[str]:
 
     shares = f"{'; '.join(SHARES).replace('_', ' ').capitalize()}, %"
     timed: dict[str, Callable[[Figures], object]] = {
-        "Half; 90%; the last, s": lambda r: f"{r['finished']['half']:g}; {r['finished']['90%']:g}; {r['seconds']:g}",
-        "The least, s": lambda r: f"{r['least_seconds']:g}: {r['counted_as']}",
+        "Half; 90%; the last, s": lambda r: "{half:.4g}; {90%:.4g}; {0:.4g} (of {of})".format(
+            r["seconds"], **r["finished"]
+        ),
+        "The least, s": lambda r: f"{r['least_seconds']:.3g}: {r['counted_as']}",
         shares: percent,
         "Waiting for": lambda r: r.get("waiting_for", ""),
         "The last": last,

@@ -5,6 +5,7 @@ import os
 import tempfile
 import threading
 import time
+from collections.abc import Callable, Iterable
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -13,7 +14,8 @@ import psutil
 
 SHARES = ("computing", "sending", "on_disk", "stolen", "waiting")
 """Hundredths of a core's second. Sending is interrupts, and the programs that are not the lab's, such as a tunnel."""
-COLUMNS = ("at", *SHARES, "sent_kb", "disk_kb")
+COLUMNS = ("at", *SHARES, "sent_kb", "disk_kb", "busiest")
+"""The last is the time of whichever process worked most between two samples, of those that can use only one core."""
 _SAMPLE_S = 1.0
 _KERNEL = 2
 _PROBE_S = 2.0
@@ -23,34 +25,43 @@ _BLOCK, _BLOCKS = 4 << 20, 128
 class Counters:
     """It samples them until the process ends."""
 
-    def __init__(self, lab_began: float) -> None:
-        self._others = [process for process in psutil.process_iter() if _is_foreign(process, lab_began)]
-        self._used: dict[int, float] = {}
+    def __init__(self, lab_began: float, single_threaded: Callable[[], Iterable[int]]) -> None:
+        """Other programs are those that were running when the lab began."""
+        self._others = [process.pid for process in psutil.process_iter() if _is_foreign(process, lab_began)]
+        self._single_threaded, self._used = single_threaded, dict[int, float]()
+        self._others_s = self._busiest_s = 0.0
+        self._sampling = threading.Lock()
         self._samples: list[list[int]] = []
         threading.Thread(target=self._keep_sampling, daemon=True).start()
 
     def take(self) -> list[list[int]]:
         """The samples since the last call, each as its difference from the one before, which packs far smaller."""
-        samples, self._samples = [*self._samples, self._sample()], []
+        with self._sampling:
+            samples, self._samples = [*self._samples, self._sample()], []
         before = [[0] * len(COLUMNS), *samples]
         return [[b - a for a, b in zip(*pair, strict=True)] for pair in zip(before, samples, strict=False)]
 
     def _keep_sampling(self) -> None:
         while True:
-            sample = self._sample()
-            self._samples.append(sample)
+            with self._sampling:
+                self._samples.append(self._sample())
             time.sleep(_SAMPLE_S)
 
     def _sample(self) -> list[int]:
-        for process in self._others:
-            with suppress(psutil.Error):
-                self._used[process.pid] = sum(process.cpu_times()[:2])
-        cpu, others, disk = psutil.cpu_times(), sum(self._used.values()), psutil.disk_io_counters()
+        self._others_s += sum(map(self._used_since, self._others))
+        self._busiest_s += max(map(self._used_since, self._single_threaded()), default=0)
+        cpu, others, disk = psutil.cpu_times(), self._others_s, psutil.disk_io_counters()
         computing, sending = cpu.user + cpu.nice + cpu.system - others, cpu.irq + cpu.softirq + others
         sent = sum(link.bytes_sent for name, link in psutil.net_io_counters(pernic=True).items() if name[0] == "e")
         times = (time.time(), computing, sending, cpu.iowait, cpu.steal, cpu.idle)
         moved = disk.read_bytes + disk.write_bytes if disk else 0
-        return [*(round(100 * seconds) for seconds in times), sent // 1000, moved // 1000]
+        return [*(round(100 * seconds) for seconds in times), sent // 1000, moved // 1000, round(100 * self._busiest_s)]
+
+    def _used_since(self, pid: int) -> float:
+        with suppress(psutil.Error):
+            before, self._used[pid] = self._used.get(pid), sum(psutil.Process(pid).cpu_times()[:2])
+            return 0 if before is None else self._used[pid] - before
+        return 0
 
 
 def _is_foreign(process: psutil.Process, lab_began: float) -> bool:

@@ -1,5 +1,6 @@
 """Tells how much processor time and memory the nodes on its machine have used, and what they have logged."""
 
+import ipaddress
 import json
 import os
 import re
@@ -16,7 +17,7 @@ import psutil
 from siteswitch_lab import processes
 from siteswitch_lab.folder import Folder
 from siteswitch_lab.link import control
-from siteswitch_lab.plan import Node
+from siteswitch_lab.plan import PRODUCT_ROLES, Node
 from siteswitch_lab.scale.counters import Counters
 from siteswitch_lab.scale.service import ask_all, serve
 from siteswitch_lab.servers import server_for
@@ -26,7 +27,9 @@ Reading = dict[str, tuple[float, float, float, int]]
 
 
 _WARNING = re.compile(r'^.*\b(?:WARN|WARNING|ERROR|FATAL|PANIC|Traceback|level":"(?:warning|error))\b.*$', re.MULTILINE)
-_FINISHED = re.compile(r'^\{"time":([\d.]+),.*"message":"cell (\d+): (\w+) finished', re.MULTILINE)
+_FINISHED = re.compile(
+    r'^\{"time":([\d.]+),.*"message":"cell (\d+): (\w+) finished(?: \(scrub \w+ (\w+) \d+( \w+)?)?', re.MULTILINE
+)
 _NUMBERS = re.compile(r"\d+")
 _LOG_BYTES = 1 << 20
 _KINDS_OF_WARNING = 8
@@ -34,9 +37,13 @@ _KINDS_OF_WARNING = 8
 
 class _Meter:
     def __init__(self, folder: Folder, node: Node) -> None:
-        self._folder, self._name, self._counters = folder, node.name, Counters(folder.plan_file.stat().st_mtime)
+        self._folder, self._name = folder, node.name
         self._read_to = defaultdict(int, {log.stem: log.stat().st_size for log in folder.logs.iterdir()})
         self._servers = [server_for(folder, node) for node in folder.plan.local if node.role != "meter"]
+        pythons = [server for server in self._servers if server.node.role in PRODUCT_ROLES]
+        # A loopback address shares its machine, whose other programs then say nothing of the lab's sending.
+        began = 0 if ipaddress.ip_address(node.host).is_loopback else folder.plan_file.stat().st_mtime
+        self._counters = Counters(began, lambda: [pid for server in pythons for pid in server.roots()])
 
     def __call__(self, order: dict[str, Any]) -> Any:
         if "loading" in order:
@@ -51,7 +58,7 @@ class _Meter:
             "machine": self._name,
             "loaded_at": timings.stat().st_mtime if timings.exists() else None,
             "samples": self._counters.take(),
-            "finished": [(what, int(cell), float(at)) for at, cell, what in found],
+            "finished": [(walk + store or what, int(cell), float(at)) for at, cell, what, walk, store in found],
             "warnings": [warning for name, text in logs.items() for warning in _warnings(name, text)],
         }
 
