@@ -1,13 +1,14 @@
 # Runs at the full size
 
 The brief's site has 40 cells: 40 million pages, 400 million files, 2,000 edits and 400,000 reads a second. [Four cells](../the-climb.md) have run. This page has the steps for the four runs that
-lead to the whole, and what was done to the lab so that they waste no machine time. [A and B](first-runs.md) and [most of C](run-c.md) have been made, and **D has not.** Run C burns 18.1 core-hours a minute.
+lead to the whole, and what was done to the lab so that they waste no machine time. [A and B](first-runs.md) and [most of C](run-c.md) were made for 0.6.0, and [all three again](second-climb.md) for 0.7.0.
+**D has not been made.** Run C burns 19.5 core-hours a minute.
 
 | Run | Its question | Machines, as count x cores | Options of the run |
 | --- | --- | --- | --- |
-| A. One full cell | Do its p99 and its comparison hold with cold disks and a real network? Do its disks fit? | 10, with 38 cores. Each site 1 x 6, 2 x 4 and 1 x 3; witness 1 x 1; clients 1 x 3 | `--rate 50 --reads 10000` |
+| A. One full cell | Do its p99 and its comparison hold with cold disks and a real network? Do its disks fit? | 10, with 40 cores. Each site 1 x 6 and 3 x 4; witness 1 x 1; clients 1 x 3 | `--rate 50 --reads 10000` |
 | B. Forty thin cells, with 1% of the data | Do the central roles and a move hold at 40 shards? What does a cell pay for having 39 neighbours? | 90, with 367 cores. Each site 3 x 6 and 40 x 4; witness 3 x 1; clients 1 x 8 | `--reads 4000 --step steady --step switches --step emergency` |
-| C. The whole data and load | Does the brief's site move? | 250, with 1,087 cores. Each site 43 x 6, 40 x 4 and 40 x 3; witness 3 x 1; clients 1 x 8 | `--limit-s comparing 330` |
+| C. The whole data and load | Does the brief's site move? | 250, with 1,167 cores. Each site 43 x 6 and 80 x 4; witness 3 x 1; clients 1 x 8 | `--switches 2 --limit-s all 1420` |
 | D. A machine for each role, with 1% of the data | Does a move depend on the number of machines? | 998, with 1,039 cores. Each site 17 x 2 and 480 x 1; witness 3 x 1; clients 1 x 8 | `--reads 40000` |
 
 In A and C a cell has three machines at each site, each with a Garage node. The *front* has three web processes, their readers and Valkey. The *primary* has PostgreSQL and the auditor, and the *replica*
@@ -27,10 +28,12 @@ the disk that loses unsynced writes, and `$RESULTS` the folder that you can copy
    siteswitch lab layout --run C            # lists the machines to ask for
    ```
 
-2. **Start the machines,** with a spare of each size at each site if the count allows. Write the inventory from those that came, each as `NAME:CORES`.
+2. **Start the machines,** with a spare of each size at each site if the count allows. Unpack and time each, and gather the lines in `speeds.jsonl`.
+   Write the inventory from those that came, each as `NAME:CORES`. It leaves out the slowest.
 
    ```sh
-   siteswitch lab layout --run C --east "e0:6 e1:6 ..." --west "..." --witness "..." --clients "b:8" > build/run/hosts.toml
+   cd $TREE && tar -xf build/pack/pack.tar.zst -C / --skip-old-files && .venv/bin/siteswitch bench fleet probe --host $NAME --dir $DISK
+   siteswitch lab layout --run C --speeds build/run/speeds.jsonl --east "e0:6 e1:6 ..." --west "..." --witness "..." --clients "b:8" > build/run/hosts.toml
    ```
 
 3. **Set the network:** 80 ms between each two of east, west and witness, and 1,000 Mbit/s between the sites. The clients have no delay to any place.
@@ -38,9 +41,8 @@ the disk that loses unsynced writes, and `$RESULTS` the folder that you can copy
 4. **Give one command on every machine at once,** in the background, with the run's options at its end. `$NAME` is the machine's name in the inventory.
 
    ```sh
-   cd $TREE && { test -e $DISK/lab || tar -xf build/pack/pack.tar.zst -C / --skip-old-files; } &&
-   .venv/bin/siteswitch bench fleet run --inventory build/run/hosts.toml --secrets build/run/secrets \
-       --host $NAME --dir $DISK/lab --wal-dir $WAL/lab --out $RESULTS --limit-s comparing 330
+   cd $TREE && .venv/bin/siteswitch bench fleet run --inventory build/run/hosts.toml --secrets build/run/secrets \
+       --host $NAME --dir $DISK/lab --wal-dir $WAL/lab --out $RESULTS --speeds build/run/speeds.jsonl
    ```
 
    In B and D everything fits on the disk that loses writes, so give `--dir $WAL/lab` and no `--wal-dir`. A record's folder takes about 750 MiB there.
@@ -58,8 +60,9 @@ the disk that loses unsynced writes, and `$RESULTS` the folder that you can copy
 
    A step that fails may skip its requests, so go by `action`. The run sees a cut by the silence of the machines' meters, and gives up on one that is 120 s late. It never runs a command on another machine.
    It prints each phase's rates as that ends. To end a run that is not worth going on with, send its process SIGTERM: it still packs its record.
+   `record-so-far.zip` is written after the switches and after the emergency. Puts are carried and a failover repairs at once, as in the product. `--carry-bytes 0` and `--no-repair` turn those off.
 
-6. **Judge it here.** The JSON's `table` has each figure beside its target, and `loading` how long each part of the load took and what disk it left.
+6. **Judge it here.** The JSON's `table` has each figure beside its target, `where_the_time_goes` [the account of each phase](../where-the-time-goes.md), and `loading` how long each part of the load took and what disk it left.
 
    ```sh
    siteswitch bench fleet judge record.zip --json > journal/full-size/result.json
