@@ -68,16 +68,20 @@ RELEASES = {"0.3.0": "ed9a5ba", "0.4.0": "994e3bc", "0.5.0": "35bcc30", "0.6.0":
 
 @pytest.fixture(scope="session")
 def releases(tmp_path_factory):
-    """Gives an environment in which Python runs that release, which comes from git."""
-    return functools.cache(lambda release: _environment_of(RELEASES[release], tmp_path_factory))
+    """Gives an environment in which Python runs that release, which comes from git.
+
+    Only the source is kept between calls. The rest is the calling test's, since its marks set variables.
+    """
+    source_of = functools.cache(lambda release: _source_of(RELEASES[release], tmp_path_factory))
+    return lambda release: os.environ | {"PYTHONPATH": str(source_of(release))}
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture
 def released(releases):
     return releases("0.3.0")
 
 
-def _environment_of(commit, tmp_path_factory):
+def _source_of(commit, tmp_path_factory):
     command = ["git", "archive", commit, "src"]
     archive = subprocess.run(command, cwd=Path(__file__).parents[1], capture_output=True)
     if archive.returncode:
@@ -85,7 +89,7 @@ def _environment_of(commit, tmp_path_factory):
     folder = tmp_path_factory.mktemp("released")
     subprocess.run(["tar", "-x", "-C", folder], input=archive.stdout, check=True)
     compileall.compile_dir(folder, quiet=1)  # Each of a lab's processes would do it again if bytecode is not written.
-    return os.environ | {"PYTHONPATH": str(folder / "src")}
+    return folder / "src"
 
 
 _CARRY_BYTES, _NO_REPAIR = os.environ.get(CARRY_VARIABLE, ""), os.environ.get(NO_REPAIR)

@@ -11,6 +11,8 @@ from pools import reserving, times
 from pools.__main__ import divide
 from pools.membership import SHORT_LIVED
 
+from siteswitch_lab.plan import CARRY_VARIABLE
+
 SETTINGS = (
     "[pytest]\nmarkers = lab\naddopts = -p pools.membership -p pools.times -p pools.reserving -p pools.failures\n"
 )
@@ -76,6 +78,12 @@ def test_a_test_that_wants_servers_in_the_wrong_pool_fails_and_is_told_why(run, 
 def test_a_hang_is_no_expected_failure(run, tmp_path, chosen, code):
     (tmp_path / "test_suite.py").write_text(OPEN_BUGS)
     assert run(f"test_{chosen}")[0] == code
+
+
+def test_a_release_gets_the_variables_of_the_test_that_runs_it(releases, monkeypatch):
+    for carried in ("", "0"):
+        monkeypatch.setenv(CARRY_VARIABLE, carried)
+        assert releases("0.6.0")[CARRY_VARIABLE] == carried
 
 
 def test_a_large_machine_gives_each_pool_its_own_cores_and_starts_only_the_labs_that_fit():

@@ -13,6 +13,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [Taking an authority out did not end the connections under it](stolen-certificate-keeps-connections.md)
 - [A stray cancellation ended a background loop for good](stray-cancellation-ends-a-loop.md)
 - [A killed guard's will was sometimes not carried out](ticket-voids-a-will.md)
+- [The test of the upgrade failed now and then, with another test's settings](upgrade-test-took-another-tests-settings.md)
 
 ## tests/adoption
 
@@ -443,6 +444,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A doubted row held up its acknowledged change](doubted-row-holds-up-its-change.md)
 - [A put that no site had held up the acknowledged writes beneath it](doubtful-put-holds-up-replays.md)
 - [A switch's drain dropped upheld deletes](drain-drops-upheld-deletes.md)
+- [A drain passed over a body store that its auditor had not been given](drain-passed-over-a-missing-store.md)
 - [A rehearsal's dry run held requests](dry-rehearsal-runs-hooks.md)
 - [Dry runs, a prompt and a rolling check that did not say what would happen](dry-runs-and-prompts-that-did-not-hold.md)
 - [Auditors left part of their duties to each other](duties-left-to-nobody.md)
@@ -475,6 +477,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [An incomplete failover let a failed delete remove an acknowledged put](incomplete-failover-deletes-an-early-put.md)
 - [An incomplete failover dropped puts whose parcels it held](incomplete-failover-drops-parcels.md)
 - [Jobs stayed stopped after an abort, or restarted during a switch](jobs-out-of-step-with-their-switch.md)
+- [The journal was collected on the marks of a restored database](journal-collected-on-stale-marks.md)
 - [A closed line hid an acknowledged write from the next failover's report](k01-closed-line-hides-lost-write.md)
 - [A restore between a failover and its rejoin erased the report](k02-restore-erases-report.md)
 - [Failing back to a site that wrote alone omitted its writes](k03-failing-back-omits-lone-writes.md)
@@ -641,6 +644,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [Puts to a waiting shard stalled the other shards' writes](waiting-shard-stalls-the-others.md)
 - [An older switch undid the newest](waiting-switches-lose-their-order.md)
 - [A wiped writer and a site that had written alone waited for each other](wiped-writer-and-lone-site-wait-for-each-other.md)
+- [A write whose client had hung up replaced that client's next one](write-outlasted-its-client.md)
 - [After a restore, `rejoin` dropped a stranded write for one that had never seen it](write-replaced-across-a-restore.md)
 
 ## tests/stores
