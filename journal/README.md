@@ -60,7 +60,11 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [one-bad-shard](one-bad-shard.md) | A dead shard leaves the other cells their caches. |
 | [quicker-detection](quicker-detection.md) | A dead or slow scribe, relay or reader is passed over sooner. |
 | [slow-auditors](slow-auditors.md) | One function chooses an auditor, and passes over a slow one. |
-| [journal-or-replication](journal-or-replication.md) | The journal stays beside the stores' replication. |
+| [journal-or-replication](journal-or-replication.md) | The journal can replace the stores' replication, which stays the default. |
+| [waits](waits.md) | A marked read names its epoch, so no put waits for the old writer's leases. |
+| [one-applier](one-applier.md), [what-the-standby-lacks](what-the-standby-lacks.md) | The followers, the drain and the promotion apply the journal in one way, and skip what is done. |
+| [tables-of-steps](tables-of-steps.md), [the-way-back](the-way-back.md) | Each move is a table of steps, and how a switch goes back |
+| [obstacles-at-the-standby](obstacles-at-the-standby.md) | A lock or a hung function at the standby is ended. |
 | [failing-nodes](failing-nodes.md), [absent-cache](absent-cache.md), [starved-shard](starved-shard.md) | What one dead, frozen or slow node costs |
 | [quicker-takeovers](quicker-takeovers.md) | Three older faults that they showed |
 
@@ -134,6 +138,14 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 
 | Page | What it decided |
 | --- | --- |
+| [timings-of-0.7.0](timings-of-0.7.0.md) | Every alternating run of 0.6.1 and 0.7.0 |
+| [peak-load](peak-load.md) | A benchmark that shows the collapse |
+| [collapses](collapses.md) | Commits go by sets, and a late store gets what it can answer. |
+| [write-waves](write-waves.md) | A write is a state machine, whose steps a guard takes in waves. |
+| [sending-parcels](sending-parcels.md) | The scribe keeps no queue of parcels, and relays send their own. |
+| [quick-comparison](quick-comparison.md) | The comparison reads the rows beside the listing. |
+| [flat-cells](flat-cells.md), [listing-rows](listing-rows.md) | What a cell does in a move, as the shards grow, and who counts the keys at risk |
+| [unfilled-processes](unfilled-processes.md) | A balancer passes over a process that holds few of its pages. |
 | [held-pages](held-pages.md) | Web processes hold their cell's pages and check only versions, and what slow clients may tie up |
 | [notices](notices.md) | Held pages learn through the cache that a file which they list has gone |
 | [cheap-misses](cheap-misses.md) | Cold files, filling by rendering, and counting packets on small machines |
@@ -197,6 +209,9 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [django](checks/django.md) | An independent check of the Django package |
 | [s3](checks/s3.md) | An independent check of the fixes to the S3 gateway and adopted buckets |
 | [as-a-user](checks/as-a-user.md) | An independent check as a new user and an operator |
+| [moves-of-0.7.0](checks/moves-of-0.7.0.md) | A recorded check of the shorter moves and of marked reads |
+| [applier-copying-and-cells](checks/applier-copying-and-cells.md) | An independent check of the applier, of replicating by the journal, and of the comparison |
+| [outside-scripts-of-0.7.0](checks/outside-scripts-of-0.7.0.md) | Which of the earlier bugs' scripts and the drills have run |
 | [long-checks](checks/long-checks.md) | How far the drills and the earlier bugs' scripts got |
 | [changed-tests-of-0.6.0](checks/changed-tests-of-0.6.0.md) | Which changed tests are as strict, and which are not |
 | [changed-tests-of-0.6.1](checks/changed-tests-of-0.6.1.md) | The same for 0.6.1 |

@@ -1,0 +1,44 @@
+# Timings of 0.7.0
+
+Each timing had a fresh virtual machine with 32 AMD EPYC threads that ran nothing else, on a shared host. 0.6.1 and the newer commit ran in turn, three times each, with a new lab for each benchmark and no run to warm up.
+Both used conda-forge's Python 3.11. 0.6.1 had only the [new figures of `bench pause`](peak-load.md) added. Every run passed the checker. Each cell lists the runs in order.
+[Performance](../docs/performance.md) describes the loads.
+
+## Steady writes and switches
+
+`d2874237` has the [commits by sets](collapses.md), the [waves](write-waves.md), the [shorter waits](waits.md) and the [one applier](one-applier.md). They were not timed apart, except for the first in [the peak load's page](peak-load.md).
+The host starved both machines in the first round, and 0.6.1's three times as much, so that round compares nothing. It does show that 0.7.0 still fails writes when processors go missing.
+
+| At 2,000 writes a second | 0.6.1 | `d2874237` |
+| --- | --- | --- |
+| CPU-seconds waited for the host | 2080, 34, 41 | 693, 9, 5 |
+| `bench pause --switches 6 --pages 10000 --no-patroni` | | |
+| The median pause, s | 1.09, 0.35, 0.36 | 0.33, 0.25, 0.26 |
+| The worst, s | 2.18, 0.52, 0.38 | 6.32, 0.32, 0.28 |
+| The longest switch, s | 12.6, 2.8, 2.7 | 29.5, 2.8, 3.1 |
+| A write's p99 during switches, ms | 7549, 715, 555 | 5698, 368, 366 |
+| The slowest write, s | 14.2, 1.37, 0.83 | 13.4, 0.61, 0.68 |
+| Writes unserved | 85,459, 0, 0 | 10,882, 0, 0 |
+| `bench steady --seconds 12 --pages 10000` | | |
+| A page put's p50, ms | 1229, 147, 163 | 156, 130, 130 |
+| Its p99, ms | 3406, 248, 245 | 229, 174, 171 |
+| Writes refused | 8,640, 0, 0 | 0, 0, 0 |
+| The mean wait for an intent, ms | 205, 113, 118 | 116, 106, 106 |
+| For the rows' commit, ms | 892, 13, 15 | 10, 8, 8 |
+| CPU for each write offered, ms | 7.4, 10.5, 10.6 | 10.1, 10.9, 10.8 |
+| Of that, the web processes | 2.4, 3.0, 3.1 | 2.8, 3.0, 3.1 |
+
+The put's 130 ms are mostly its intent's 106, against a round trip of 80. The waves did not save the CPU that they were meant to.
+Even web processes that cost nothing would leave 7.7 ms, so the target of 5 needs less work in Cassandra and PostgreSQL too.
+
+## The emergency
+
+| `bench emergency`, with about 57,400 keys | 0.6.1 | `36441a22` |
+| --- | --- | --- |
+| CPU-seconds waited for the host | 1617, 36, 7 | 22, 2, 2 |
+| Until writes open, s | 2.58, 2.65, 2.80 | 0.79, 0.74, 0.69 |
+| Until the report is complete, s | 4.84, 2.44, 2.20 | 2.56, 2.42, 2.30 |
+| Reading it to its end, s more | 2.87, 1.86, 1.57 | 1.85, 1.74, 1.76 |
+| The rejoin and repair, s | 12.2, 12.6, 12.8 | 13.5, 11.7, 12.5 |
+
+Writes open in under a third of the time. The report and the repair are as they were: nothing has been done for them yet.
