@@ -91,6 +91,12 @@ class Referee:
 
     writable = readable = may_read
 
+    def is_sure_of_its_role(self):
+        return True
+
+    async def expect_role(self):
+        pass
+
     async def announce_numbers(self, moved):
         pass
 
