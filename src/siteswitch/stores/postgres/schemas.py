@@ -72,36 +72,40 @@ def installer(schema: str, definitions: str, format_: int) -> str:
         f"IF stored.migrations < {number} THEN EXECUTE $migration$ {sql} $migration$; END IF;"
         for number, sql in enumerate(migrations, 1)
     )
+    current = f"{len(migrations)}, ARRAY{release}"
     stamp = f"""
         ALTER TABLE format ADD IF NOT EXISTS migrations integer, ADD IF NOT EXISTS release integer[],
                            ADD IF NOT EXISTS digest text;
         UPDATE format SET migrations = {len(migrations)}, release = ARRAY{release}, digest = '{digest}';"""
     return f"""
-        DO $install$ DECLARE stored record; wait_ms integer := 100; BEGIN
+        DO $install$ DECLARE stored record; is_new boolean; wait_ms integer := 100; BEGIN
             PERFORM pg_advisory_xact_lock(21335, -6);
-            IF NOT EXISTS (SELECT FROM pg_namespace WHERE nspname = '{schema}') THEN
-                CREATE SCHEMA {schema};
-                CREATE TABLE format AS SELECT {format_} AS version;
-                EXECUTE $definitions$ {definitions} $definitions$;
-                {stamp}
-                RETURN;
+            is_new := NOT EXISTS (SELECT FROM pg_namespace WHERE nspname = '{schema}');
+            IF NOT is_new THEN
+                SELECT version, coalesce(migrations, 0) AS migrations, coalesce(release, '{{}}') AS release, digest
+                INTO stored FROM jsonb_to_record((SELECT to_jsonb(format) FROM format))
+                    AS (version integer, migrations integer, release integer[], digest text);
+                IF stored.version <> {format_}
+                    OR (stored.migrations, stored.release) > ({current})
+                    OR (stored.migrations, stored.release, stored.digest) = ({current}, '{digest}')
+                THEN
+                    RETURN;
+                END IF;
             END IF;
-            SELECT version, coalesce(migrations, 0) AS migrations, coalesce(release, '{{}}') AS release, digest
-            INTO stored FROM jsonb_to_record((SELECT to_jsonb(format) FROM format))
-                AS (version integer, migrations integer, release integer[], digest text);
-            IF stored.version <> {format_}
-                OR (stored.migrations, stored.release) > ({len(migrations)}, ARRAY{release})
-                OR (stored.migrations, stored.release, stored.digest) = ({len(migrations)}, ARRAY{release}, '{digest}')
-            THEN
-                RETURN;
-            END IF;
-            -- Commits queue behind a wait for a lock, so the upgrade gives way and tries again. An application's
-            -- transactions may overlap, and then only a wait that is longer than they are outlasts them all.
+            -- Commits queue behind a wait for a lock, so the installer gives way and tries again. A new schema too can
+            -- lock tables that are in use, for its triggers. An application's transactions may overlap, and then only
+            -- a wait that is longer than they are outlasts them all.
             LOOP
                 BEGIN
                     PERFORM set_config('lock_timeout', wait_ms::text, true);
-                    {steps}
-                    EXECUTE $code$ {code} $code$;
+                    IF is_new THEN
+                        CREATE SCHEMA {schema};
+                        CREATE TABLE format AS SELECT {format_} AS version;
+                        EXECUTE $definitions$ {definitions} $definitions$;
+                    ELSE
+                        {steps}
+                        EXECUTE $code$ {code} $code$;
+                    END IF;
                     {stamp}
                     RETURN;
                 EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
