@@ -4,8 +4,10 @@ from collections.abc import Sequence
 
 from siteswitch.protocol.findings import End
 from siteswitch.protocol.journal import Loss
-from siteswitch.protocol.lost_writes import dossiers
+from siteswitch.protocol.keys import Key
+from siteswitch.protocol.lost_writes import REPLACED, dossiers
 from siteswitch.protocol.transactions import is_row
+from siteswitch.protocol.versions import Version
 from siteswitch.site import Site
 from siteswitch.stores.base import Rows
 
@@ -22,4 +24,15 @@ async def moot_among(site: Site, source: Rows, page: Sequence[Loss]) -> list[End
     asked = sorted({keys[version] for version in needed})
     here = await site.stores.shard(asked[0]).stranded(asked) if asked else []
     kept = needed.intersection(revision.version for revision in here)
+    if replaced := {end.version: keys[end.version] for end in ends if end.version in kept and end.note == REPLACED}:
+        kept -= await _never_listed(site, replaced)
     return [end for end in ends if end.version not in kept]
+
+
+async def _never_listed(site: Site, keys: dict[Version, Key]) -> set[Version]:
+    """Such a write was replaced by one that arrived, so no finding can need it. A site that follows the journal drops
+    it at once. A copied site must too, or it would list the write as lost once the later one had been retired."""
+    unlisted = set(keys)
+    for stores in (site.stores, site.peer):
+        unlisted -= {finding.version for finding in await stores.findings_of(sorted(set(keys.values())))}
+    return unlisted
