@@ -36,7 +36,7 @@ So the listing leaves about 80 s for all else. The old design took the rows and 
 Buckets of 19 bits in place of 16 saved 0.55 us for 60 MiB more, and were not kept.
 
 On a lab of 400,000 files and 40,000 pages, ten planted losses were listed 13.5 s after the `failover` command, and the report was verified after 15.5 s.
-A full cell should take 220 to 260 s to list and 60 to 100 s more (computed), **so the target is at best just met.**
+A full cell should take 220 to 260 s to list and 60 to 100 s more (computed), **so the target is at best just met.** [The run at the full size](full-size/second-climb.md#the-full-size) did not get as far as measuring it.
 
 ## On a real cell
 

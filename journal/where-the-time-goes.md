@@ -2,6 +2,40 @@
 
 `siteswitch bench fleet judge` prints these tables from a run's record. [The second climb](full-size/second-climb.md) describes the runs.
 
+## The full size
+
+250 machines with 1,167 cores, 40 million pages of 2 KB, 400 million files of which most have 256 bytes, 2,000 edits and 400,000 reads a second, at `cda834ff` and the defaults.
+**The run did not get past its switches,** so the rows for a failover, a comparison and a rejoin are only in the two smaller runs below. The switch is the one that was done, of four.
+
+|  | Half; 90%; the last, s | The least, s | Computing; sending; on disk; stolen; waiting, % | Waiting for | The last |
+| --- | --- | --- | --- | --- | --- |
+| loading | 213.6; 280.7; 467.1 (of 240) | 116: its computing spread over every core, or its bytes over every disk, whichever is longer | 37; 6; 1; 8; 49 |  | east-meter-103: a slower machine; east-meter-94: a slower machine; east-meter-118: a slower machine |
+| filling | 127.7; 182.9; 265.7 (of 234) | 2.09: a cell's texts and pages, read once from a disk | 22; 13; 1; 15; 50 | the stores' answers | west-web-55: a slower machine; west-web-56: a slower machine; west-web-54: a slower machine |
+| switch: from the command | 37.79; 38.18; 39.67 (of 40) | 0.16: a round trip to fence and hand over, and one for the first put | 24; 16; 2; 16; 42 | check 10.00 s; drain 25.29 s; fence 1.08 s; drain the rest 0.25 s; open the new epoch 0.47 s; write through a guard 3.76 s | 33: a slower machine; 2: a slower machine; 28: a slower machine |
+| switch: the pause | 0.393; 0.788; 2.273 (of 40) | 0.12: half a round trip to hand over, and one for the first put | 28; 16; 2; 14; 39 | the fence, the rest of the drain and the opening, as above | 33: a slower machine; 2: a slower machine; 28: a slower machine |
+
+|  | Reads: median; p99, ms | Page puts: median; p99, ms | The least put, ms | Computing; sending; on disk; stolen; waiting, % |
+| --- | --- | --- | --- | --- |
+| steady_1.0 | 13.5; 1116.7 | 361.0; 2231.0 | 80 | 22; 16; 2; 18; 42 |
+| steady_0.8 | 12.3; 1217.7 | 352.0; 2135.4 | 80 | 24; 16; 2; 17; 41 |
+
+The pause's row is worked out again from the same record. The one in `result.json` is negative, since it counted from a slow answer of the old site's that came after the new one had opened.
+Six web processes had not filled when the run went on after 307 s.
+
+| Phase | Times the least | The tail, from 90% to the last | What it says |
+| --- | --- | --- | --- |
+| Loading | 4 | 40% of the time | The last three had 33 to 38% stolen, and cores at 61 to 82% of the median speed. |
+| Filling | Over 127 | Over 31% | Half of all cores are idle, since a cell has only three processes to fill. In one cell each used 85% of a core. The last had 50% stolen. |
+| A switch, from the command | 248 | 4% | It waits. The check and the drain took 35 of its 40 s, and each ends only with the slowest cell. |
+| Its pause | 19, and 3.3 for half the cells | 65% | The last three cells each had a machine with 37 to 60% stolen. |
+| A page put | 4.4 at the median, and 27 at p99 | | Machines were 41% idle, but a fifth of them had over 30% stolen. |
+| A failover's puts, in thin cells | 14, and 20 when bare and before the wait for old leases went | 10% and 4% | It waits, mostly for the tombstones to be applied. |
+| Its report, in thin cells | 68, and 111 when bare | 1% and 57% | Carried, the machines were 74% busy, and every cell took about 10 s. Bare, three cells' work was begun again on one machine. |
+| A rejoin, in thin cells | 15, and 12 when bare | None seen, and 27% | The machines were 70% busy, with copying content or with repairing. |
+
+**What to do next, by this table.** At the full size the time goes on waiting for the sickest cell, and not on work. So a switch must stop needing every cell to be well at the same moment, and a sick machine's roles must move sooner, to a machine that has room.
+In an emergency the machines are busy, so each must be given less to do: the report of a carried failover, and the copying of content into a site that returns.
+
 ## How it is measured
 
 - **Who has finished.** A switch or a failover has ended for a cell when a client has its first put there in the new epoch. Reports, repairs and comparisons go by the lines that the auditors and controllers log for each cell.

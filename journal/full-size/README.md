@@ -1,7 +1,7 @@
 # Runs at the full size
 
 The brief's site has 40 cells: 40 million pages, 400 million files, 2,000 edits and 400,000 reads a second. [Four cells](../the-climb.md) have run. This page has the steps for the four runs that
-lead to the whole, and what was done to the lab so that they waste no machine time. [A and B](first-runs.md) and [most of C](run-c.md) were made for 0.6.0, and [all three again](second-climb.md) for 0.7.0.
+lead to the whole, and what was done to the lab so that they waste no machine time. [A and B](first-runs.md) and [most of C](run-c.md) were made for 0.6.0, and [again](second-climb.md) for 0.7.0, when C did not get past its switches.
 **D has not been made.** Run C burns 19.5 core-hours a minute.
 
 | Run | Its question | Machines, as count x cores | Options of the run |
@@ -86,7 +86,7 @@ The machines of the climb took 1.3 to 2.4 times as long as this one over an inde
 
 - **The pack** is 335 MiB, and unpacks to 1,061 MiB in 4.5 s. `bench cell` ran on its servers and libraries alone, in a network namespace with only loopback.
 - **The record** of 650 s of edits at the full rate is 4.9 million calls and 45 MiB, packed in 66 s. Those calls were made up by [record_size.py](record_size.py), at 9.6 bytes each; the rehearsal's real ones took 7.2.
-  It would pass 64 MiB after about 15 minutes of edits, which is why run C gives up on the comparison after 330 s.
+  It passes 64 MiB after about 15 minutes of edits, and must then be copied in parts.
 
 | Run C, predicted | Starting the machines | Copying, and starting the stores | Loading | Filling | Steady, and ten switches | The emergency, with the second fill | Lost machines | The last reads | In all |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |

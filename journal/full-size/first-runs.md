@@ -58,7 +58,7 @@ So five minutes need about 16 at once, with the pass over the rows beside them. 
 **Question.** With those fixes and a ramp, do forty cells take 2,000 edits a second, ten switches, and a power cut that loses 60,000 keys?
 
 At `3a21a09`, with nothing carried and the early repair, for 113 core-hours. **Every promise held** over 3.2 million requests, and no write failed in the steady phases.
-[The manual](../../docs/scale.md#on-many-machines) has the figures against their targets, and [run-b.json](run-b.json) the rest. The fixes landed together, so this does not say what each gained.
+[run-b.json](run-b.json) has the figures against their targets. The fixes landed together, so this does not say what each gained.
 
 | Cores at the writer, at Zipf 1.0 | Second run, 1,300 writes/s | Third, 1,940 |
 | --- | --- | --- |

@@ -7,7 +7,7 @@ A front used up to 3.5 of its 4 cores in run A, and run B's neighbours cost abou
 
 ## The first run
 
-At `430346f`, with nothing carried and no early repair, on [250 machines](hosts.toml), for 620 core-hours. [result.json](result.json) has it all, and [the manual](../../docs/scale.md#on-many-machines) its figures against their targets.
+At `430346f`, with nothing carried and no early repair, on [250 machines](hosts.toml), for 620 core-hours. [run-c.json](run-c.json) has it all, with its figures against their targets.
 The keepers, etcd, PostgreSQL's log, Cassandra's commit log and Garage's blocks lost their unsynced writes. PostgreSQL's and Cassandra's tables and Garage's index were only killed.
 
 **We stopped it in the rejoin, so its verdict is inconclusive.** The machine time that was left would not have covered the rest. Twelve of the judge's thirteen rules passed over 3.6 million requests, and none failed.

@@ -52,15 +52,38 @@ At `d2874237`, for 105 core-hours ([run-b-carried.json](run-b-carried.json)). **
 **Question.** At the product's defaults, does the brief's site keep every promise through switches, a power cut, its repair and the loss of 1% of its machines, and where does the time go?
 Forty thin cells got through every phase, carried and bare. One full cell did too, but for a comparison on a machine that had a third of its cores. Neither says how long the slowest of forty full cells takes.
 
+At `cda834ff`, on 250 machines, for 635 core-hours ([result.json](result.json)). **It never reached its failover, so it is inconclusive.** Ten rules passed over 3.5 million recorded requests and none failed.
+For the first time at this size the last reads were made: both sites agreed with the clients' record on all 755,784 written keys. The failover, the comparison, the repair and the lost machines were not tried.
+
+**The machines were far worse than the thin runs'.** In the steady phases 141 of the sites' 246 had over 10% of their time stolen, and 49 over 30%, up to 70%. The probe had shown none of that.
+It grew with our own load, from a median of 6% in the loading to 13%, so our machines may have crowded each other. The last run at this size did not measure it, and the two say little about which release is quicker.
+
+| What it showed, worst first | The evidence |
+| --- | --- |
+| **A switch needs all forty cells well at once, and they seldom were.** | Two switches fenced, paused the writes for 1.5 and 1.0 s, and were then aborted: "west's store for blobs fell silent or went back". A drain takes a body store's silence for a restart, and eleven cells' drains began again for that reason. The third try was done in 41 s, with a pause of 1.6 s by its own account. |
+| **One cell kept the switch back from draining for four minutes.** | East's cell 4 had its primary, its auditor and a Garage node on a machine with 60 to 70% stolen. It stayed the primary for nine minutes of that. When the replica took over, its own machine went from 56% idle to 2%, and the cell's Garage timed out for about seven minutes. The cell caught up 35 s after the reads stopped. Stopping the edits had not been enough. |
+| A starved front fails its cell's reads, while the other site could serve them. | 0.8% of the steady reads failed, nearly all in cells 24, 25 and 33, and 2.6% during the switches. Most were shed by a reader whose queue was full. Those readers share the starved machine, and ask whether a process is prompt only after a failure, so a real balancer may do better. |
+| The slowest machine sets the time of the setting up. | Half the machines had loaded after 214 s and the last after 467. Half the web processes had filled after 128 s, and six had not after 307. |
+
+**We interfered by hand,** and the record does not show it. Nothing below made cell 4 catch up.
+
+- We guessed that new connections were swamping its new primary, and limited them for 52 s. It was making three processes a second, so the guess was wrong.
+- We killed that cell's three web processes at east, 1,218 s into the run. Reads that failed after that are partly ours.
+- We ended the step `switches` after 413 s, to save time for a failover. The record says that it ran out of its 600 s. The switch that was draining is not in the record, and west stayed the writer.
+
+Our wrong guess was that the lower rungs showed enough. Both had a starved machine that held up a switch or a catch-up, and we took each for bad luck. With three times the machines it was certain.
+Our other mistake was the order of the steps: the emergency waits for a planned switch to the site that it is to lose. It should lose whichever site writes, and come first.
+The thin cells' failovers are therefore the newest at forty cells, and no full cell's comparison has yet been seen to end.
+
 ## The benchmark's changes
 
 | Change | What it gained |
 | --- | --- |
-| Two processes make a shard's rows. A primary has four cores. | One cell's rows took 196 and 242 s. The median in run C had been 337. We did not time the two apart. |
+| Two processes make a shard's rows. A primary has four cores. | At the full size, the median primary took 228 s and the last 440. They had taken 337 and 564. We did not time the two changes apart. |
 | The edits rise while the web processes fill. | Up to 50 s (computed). |
 | Two or three switches, and not ten. | About 150 s (computed). The worst pause is then of fewer. |
 | A reader has 20 reads of a survey under way for each web process, and not 8. | Forty thin cells' survey took 72 s for 154,000 keys, and 73 for 238,000. It had taken about 280. |
-| Both sites' last reads are made at once. | Not timed apart. In turn they took 111 s for 295,000 keys, of which a third was one slow cell. |
+| Both sites' last reads are made at once. | Not timed apart. In turn, thin cells took 111 s for 295,000 keys. At once, full cells took 143 s for 756,000. |
 | The web processes' filling is watched beside the rejoin. | Nothing: they cannot fill until their site has rejoined. |
 | Each machine is probed, and a layout leaves out the slowest. | It dropped machines at a third to two thirds of the median speed. **It does not foresee stolen time:** the carried run's starved machine had been the quickest of its site. |
 
