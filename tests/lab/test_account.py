@@ -71,3 +71,11 @@ def test_a_write_that_was_aimed_at_the_dead_site_is_no_error_of_the_survivor():
     figures = write_figures(writes, {"span": (0, 1), "down": "east"})
     assert (figures["errors"], figures["sent_to_the_dead_site"]) == (1, 1)
     assert write_figures(writes, {"span": (0, 1)})["errors"] == 2
+
+
+def test_a_late_answer_from_the_old_site_does_not_shorten_the_pause():
+    puts = [Call("PUT", "page", "Page-1", "east", end=at, status=200, epoch=e) for at, e in ((2, 1), (3, 2), (7, 1))]
+    record = Record(puts, [Step("command", "switch", [], 1, 4, result={"outcome": "done", "epoch": 2})])
+    facts = {"hosts": {}, "clock": CLOCK, "cells": 1}
+    account = Account(facts, record, puts, Machines(facts, []), Link(0.08, 125e6))
+    assert account.rows({"switches": {"span": (0, 9)}})["switch: the pause"]["seconds"] == 1

@@ -184,7 +184,9 @@ class Account:
         for step in (step for step in self._done("switch") if span[0] <= step.start < span[1]):
             epoch, trip = step.result["epoch"], self._link.round_trip_s
             ends = self._first_puts(epoch)
-            stopped = max((c.end for c in self._acknowledged if c.epoch and c.epoch < epoch), default=step.start)
+            # A slow answer from the old site may come long after the new one has opened.
+            opened = min((c.end for c in self._acknowledged if c.epoch == epoch), default=step.end)
+            stopped = max((c.end for c in self._acknowledged if c.end < opened), default=step.start)
             whole = 2 * trip, "a round trip to fence and hand over, and one for the first put"
             pause = 1.5 * trip, "half a round trip to hand over, and one for the first put"
             found.append(
