@@ -138,6 +138,7 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 
 | Page | What it decided |
 | --- | --- |
+| [where-the-time-goes](where-the-time-goes.md) | Each phase at the full size and in thin cells, beside the hardware's limit |
 | [timings-of-0.7.0](timings-of-0.7.0.md) | Every alternating run of 0.6.1 and 0.7.0 |
 | [peak-load](peak-load.md) | A benchmark that shows the collapse |
 | [collapses](collapses.md) | Commits go by sets, and a late store gets what it can answer. |

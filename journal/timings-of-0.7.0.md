@@ -42,3 +42,29 @@ Even web processes that cost nothing would leave 7.7 ms, so the target of 5 need
 | The rejoin and repair, s | 12.2, 12.6, 12.8 | 13.5, 11.7, 12.5 |
 
 Writes open in under a third of the time. The report and the repair are as they were: nothing has been done for them yet.
+
+## The peak load
+
+| `bench pause --load peak --troubled --switches 10 --pages 5000` | 0.6.1 | `d0a7b58a` |
+| --- | --- | --- |
+| CPU-seconds waited for the host, for 0.7.0 with the next table's runs | 89, 6, 4 | 1287, 39, 37 |
+| Writes unserved | 696, 9, 0 | 5,330, 0, 0 |
+| The worst pause, s | 0.56, 0.62, 0.79 | 1.57, 0.39, 0.57 |
+| The longest switch, s | 5.7, 6.8, 5.2 | 16.3, 6.8, 8.6 |
+| The slowest write, s | 3.3, 2.4, 2.0 | 16.3, 1.5, 2.4 |
+| A page put's p50, ms | 280, 193, 189 | 1038, 227, 206 |
+| Its p99, ms | 2113, 1628, 995 | 5343, 912, 842 |
+
+## The two ways of replicating
+
+These are `bench pause --switches 4 --pages 5000` at `d0a7b58a`, with `--replication stores` and `journal` in turn. The first of each three is from the starved round.
+
+| | Rough, by the stores | Rough, by the journal | Heavy, by the stores | Heavy, by the journal |
+| --- | --- | --- | --- | --- |
+| The median pause, s | 0.25, 0.31, 0.29 | 0.49, 0.30, 0.35 | 0.39, 0.41, 0.38 | 0.37, 0.36, 0.36 |
+| The worst, s | 0.28, 0.52, 0.39 | 1.19, 0.42, 0.37 | 0.42, 0.42, 0.47 | 0.40, 0.47, 0.44 |
+| Writes unserved | 0, 0, 0 | 75, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+| Bytes between the sites, both ways, over each text and file once | 2.17, 2.16, 2.19 | 0.82, 0.77, 0.79 | 1.71, 1.70, 1.75 | 0.64, 0.63, 0.64 |
+| Cores of all nodes | 21.9, 23.2, 23.6 | 20.5, 22.3, 22.6 | 13.7, 14.0, 14.8 | 13.1, 12.2, 13.3 |
+
+The journal sends under two fifths of the bytes, and takes about a core less. In the quiet rounds the pauses cannot be told apart. The default stays, since the long drills have not run by the journal.

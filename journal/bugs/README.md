@@ -431,6 +431,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A key read as its older version once its lost write was a conflict](conflict-uncovers-the-older-version.md)
 - [A stranded write was a conflict with its own resend](conflict-with-its-own-resend.md)
 - [`status` counted fewer conflicts than the list had](conflicts-miscounted.md)
+- [A site that had been copied in full listed replaced writes as lost](copied-site-listed-replaced-writes.md)
 - [Resends and replays crossed the writes of a voided history](copies-crossed-a-voided-history.md)
 - [`status` listed a place whose keepers were still copying](copying-keepers-count-as-answering.md)
 - [A create-only put took a lost file's name](create-only-put-takes-a-lost-name.md)
@@ -662,6 +663,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [Each repair read every finding that had ever ended](ended-findings-slow-repairs.md)
 - [A process never exited if Cassandra's driver was connecting](exit-while-cassandra-connects.md)
 - [Over a long link, the other site's database never answered a first call](far-database-never-answers.md)
+- [Adoption's first install could deadlock with the harness](first-install-deadlocked.md)
 - [A folder marker made a scan endless (K116)](folder-marker-endless-scan.md)
 - [Writes got 504 after a firewall had dropped idle connections (K112)](idle-connections-dropped.md)
 - [A rolling upgrade with several shards destroyed conflicts](k04-upgrade-destroys-conflicts.md)
