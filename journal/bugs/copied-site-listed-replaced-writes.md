@@ -9,4 +9,4 @@ A site that follows the journal drops a moot write whatever lies above it. So th
 
 **Fix.** `moot_among` releases a replaced write that neither site has ever listed. This is one more case in rules that should become one table of states for each lost write.
 
-**Test.** Seed 115 in [test_seeds.py](../../tests/simulation/test_seeds.py) fails without the fix. It has no script of its own, so a change of timing may take the seed off this path. The fix has had no independent check.
+**Test.** Seed 115 in [test_seeds.py](../../tests/simulation/test_seeds.py) fails without the fix. It has no script of its own, so a change of timing may take the seed off this path. An independent check only read the fix.

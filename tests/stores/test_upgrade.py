@@ -132,12 +132,12 @@ async def test_adoption_s_first_install_gives_way_to_a_commit(empty):
     rows = PostgresRows(empty)
     await rows.install(2)
     commit = await asyncpg.connect(empty.primary, password=empty.password.reveal())
-    await commit.execute("BEGIN; LOCK siteswitch.heads IN ROW EXCLUSIVE MODE")
+    await commit.execute("BEGIN; LOCK siteswitch.revisions IN ROW EXCLUSIVE MODE")
     install = asyncio.create_task(rows.tables.install())
-    waits = "SELECT true FROM pg_locks WHERE relation = 'siteswitch.heads'::regclass AND NOT granted"
+    waits = "SELECT true FROM pg_locks WHERE relation = 'siteswitch.revisions'::regclass AND NOT granted"
     while not (install.done() or await commit.fetchval(waits)):
         pass
-    await commit.execute("LOCK siteswitch.revisions IN ROW EXCLUSIVE MODE; COMMIT")
+    await commit.execute("LOCK siteswitch.heads IN ROW EXCLUSIVE MODE; COMMIT")
     await install
     assert await commit.fetchval("SELECT to_regclass('siteswitch_tables.format') IS NOT NULL")
     await asyncio.gather(commit.close(), rows.close())

@@ -34,5 +34,6 @@ async def _never_listed(site: Site, keys: dict[Version, Key]) -> set[Version]:
     it at once. A copied site must too, or it would list the write as lost once the later one had been retired."""
     unlisted = set(keys)
     for stores in (site.stores, site.peer):
-        unlisted -= {finding.version for finding in await stores.findings_of(sorted(set(keys.values())))}
+        known = dossiers(await stores.findings_of(sorted(set(keys.values()))))
+        unlisted -= {version for version, key in keys.items() if known[key].of_write(version)}
     return unlisted
