@@ -3,7 +3,6 @@
 import asyncio
 import random
 import uuid
-from collections import Counter
 
 import pytest
 
@@ -92,8 +91,8 @@ async def test_a_scan_resumes_behind_any_page(bodies, kind):
             listed.extend(page)
 
         await bodies.list_tokens(take)
-        names = Counter(token[:NAME_BYTES] for token in listed)
-        assert {names[name_token(*object_)] for object_ in pages[0][1] + rest} == {1}
+        scanned = [name_token(*found) async for _, page in bodies.scan() for found in page]
+        assert sorted(token[:NAME_BYTES] for token in listed) == sorted(scanned)
 
 
 async def test_a_listing_gives_the_stamp_that_a_write_or_a_read_saw(bodies, kind):
@@ -116,7 +115,8 @@ async def test_a_listing_gives_the_stamp_that_a_write_or_a_read_saw(bodies, kind
         [token] = [token for token in listed if token.startswith(name_token(*object_))]
         seen = [stamp_in(record[object_], payload.digest) for record in records]
         assert [stamped_token(key_hash(object_[0]), 1, len(data), stamp) for stamp in seen] == [token] * 3
-        stamps.append(seen[0])
+        assert len(set(seen)) == 1
+        stamps.append(token.removeprefix(stamped_token(key_hash(object_[0]), 1, len(data), b"")))
     assert len(set(stamps)) == 3
 
 

@@ -19,7 +19,7 @@ ADAPTER = Path(__file__).parents[2] / "examples/folder-adapter"
 def test_it_brings_nothing_of_the_labs_and_runs_every_node_and_command(wheel, install, run, lab, monkeypatch, tmp_path):
     programs = install(wheel)
     installed = {each["name"].lower() for each in json.loads(run(programs / "pip", "list", "--format=json"))}
-    assert not installed & {"cmarkgfm", "patroni", "psycopg", "py-rattler", "tomli_w", "trustme", "pytest"}
+    assert not installed & {"cmarkgfm", "patroni", "psycopg", "py-rattler", "trustme", "pytest"}
     refusal = subprocess.run([programs / "siteswitch", "demo"], capture_output=True, text=True)
     assert (refusal.returncode, "`lab` extra" in refusal.stderr) == (2, True)
 

@@ -12,20 +12,37 @@ from siteswitch.protocol.operations import MAX_WAIT_S
 _SQL = "127.0.0.1:6432"
 
 
-@click.command(epilog=examples("init", "-c /etc/siteswitch/siteswitch.toml init"))
+@click.command(epilog=examples("init --hosts hosts.toml", "init --hosts hosts.toml --out production", "init"))
+@click.option(
+    "--hosts",
+    type=click.Path(dir_okay=False, path_type=Path),
+    help="The inventory. Without --out, write a commented one to start from.",
+)
+@click.option(
+    "--out",
+    type=click.Path(file_okay=False, path_type=Path),
+    help="Write the whole deployment in this folder. Its secrets are kept from one run to the next.",
+)
 @with_session
-def init(session: Session) -> None:
-    """Write a commented configuration to start from."""
-    template = Path(__file__).with_name("template.toml").read_bytes()
+def init(session: Session, hosts: Path | None, out: Path | None) -> None:
+    """Write a deployment from an inventory, or a commented configuration to start from."""
+    if out and not hosts:
+        raise click.UsageError("--out needs --hosts.")
+    if hosts and out:
+        from siteswitch.deployment.writing import write
+
+        result = {"outcome": "done", "config": str(out / "siteswitch.toml"), "machines": write(hosts, out)}
+        step = f"Copy each folder of {out / 'machines'} to its machine, and run its `install` there as root."
+        session.finish(result, lambda _: f"Wrote {out}. {step}")
+    template, path, key = ("inventory.toml", hosts, "hosts") if hosts else ("template.toml", session.path, "config")
     try:
-        with session.path.open("xb") as file:
-            file.write(template)
+        with path.open("xb") as file:
+            file.write(Path(__file__).with_name(template).read_bytes())
     except OSError as error:
-        raise Failure(
-            "refused", f"{session.path}: {error.strerror}. Nothing changed. Name a new file with -c."
-        ) from error
-    result = {"outcome": "done", "config": str(session.path)}
-    session.finish(result, lambda _: f"Wrote {session.path}. Fill it in, then run `siteswitch check --offline`.")
+        fix = "Add --out DIR to write its deployment." if hosts and hosts.exists() else "Name a new file."
+        raise Failure("refused", f"{path}: {error.strerror}. Nothing changed. {fix}") from error
+    step = "this again with `--out DIR`" if hosts else "`siteswitch check --offline`"
+    session.finish({"outcome": "done", key: str(path)}, lambda _: f"Wrote {path}. Fill it in, then run {step}.")
 
 
 @click.command(epilog=examples("-c /etc/siteswitch/siteswitch.toml serve east-keeper-1 --data-dir /var/lib/siteswitch"))

@@ -17,24 +17,18 @@ T = TypeVar("T")
 
 
 def load(path: Path) -> Config:
-    config = read_toml(path, Config)
-    _refuse(path, list(_contradictions(config)))
+    config = from_table(path, read_toml(path, dict))
     config.__dict__["source"] = path.absolute()  # It is no field, since the file must not be able to set it.
     return config
 
 
+def from_table(path: Path, table: dict[str, Any]) -> Config:
+    config = shaped(path, table, Config)
+    refuse(path, list(_contradictions(config)))
+    return config
+
+
 def read_toml(path: Path, shape: type[T]) -> T:
-    """Paths in the file are relative to its folder."""
-    folder = path.resolve().parent
-
-    def relative(kind: type, value: Any) -> Any:
-        if not isinstance(value, str):
-            raise TypeError("Expected `str`")
-        return Secret(value, folder) if kind is Secret else folder / value
-
-    def convert(value: Any, expected: Any) -> Any:
-        return msgspec.convert(value, expected, dec_hook=relative)
-
     try:
         table = tomllib.loads(text := path.read_text(encoding="utf-8-sig"))
     except OSError as error:
@@ -45,12 +39,27 @@ def read_toml(path: Path, shape: type[T]) -> T:
         raise ConfigError(f"{path} is not TOML: {error}.{lookalike(text, error)}") from error
     except (ValueError, RecursionError) as error:
         raise ConfigError(f"{path} holds a number that is too long, or brackets that are nested too deep.") from error
-    _refuse(path, mistakes(table, shape, convert))
+    return shaped(path, table, shape)
+
+
+def shaped(path: Path, table: dict[str, Any], shape: type[T]) -> T:
+    """Paths in the table are relative to the folder of the file that it came from."""
+    folder = path.resolve().parent
+
+    def relative(kind: type, value: Any) -> Any:
+        if not isinstance(value, str):
+            raise TypeError("Expected `str`")
+        return Secret(value, folder) if kind is Secret else folder / value
+
+    def convert(value: Any, expected: Any) -> Any:
+        return msgspec.convert(value, expected, dec_hook=relative)
+
+    refuse(path, mistakes(table, shape, convert))
     result: T = convert(table, shape)
     return result
 
 
-def _refuse(path: Path, found: list[str]) -> None:
+def refuse(path: Path, found: list[str]) -> None:
     if found:
         raise ConfigError("\n".join(f"{path}: {mistake}" for mistake in found))
 

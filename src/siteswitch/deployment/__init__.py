@@ -1,0 +1,1 @@
+"""Everything that a deployment's machines need, written from one inventory."""

@@ -1,0 +1,127 @@
+"""Writes a deployment's folder. Its secrets/ lasts, and all else is made again from that and the inventory."""
+
+import os
+import secrets
+import shutil
+from collections.abc import Callable
+from importlib.metadata import distributions
+from pathlib import Path
+
+import tomli_w
+
+from siteswitch.config import ConfigError, authority
+from siteswitch.deployment import certificates, services
+from siteswitch.deployment.inventory import Inventory, read
+from siteswitch.deployment.settings import Settings, settle
+
+Files = dict[str, bytes]
+_HEADER = "# Written by `siteswitch init`. Edit the inventory instead, and run that again.\n\n"
+_REMADE = ("machines", "prometheus")
+
+
+class _Vault:
+    """What was made up once. Nothing new reaches the disk until the whole inventory has been accepted."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder
+        self.new: Files = {}
+
+    def get(self, name: str) -> bytes | None:
+        path = self._folder / name
+        return self.new.get(name) or (path.read_bytes() if path.exists() else None)
+
+    def keep(self, name: str, make: Callable[[], bytes]) -> bytes:
+        if (found := self.get(name)) is None:
+            found = self.new[name] = make()
+        return found
+
+    def token(self, name: str) -> str:
+        self.keep(name, lambda: f"{secrets.token_hex(24)}\n".encode())
+        return self.new[name].decode().strip() if name in self.new else f"file:{(self._folder / name).absolute()}"
+
+
+def write(hosts: Path, out: Path) -> list[str]:
+    """Returns the machines' names."""
+    inventory = read(hosts)
+    try:
+        if out.exists() and any(out.iterdir()) and not (out / "secrets/deployment").exists():
+            raise ConfigError(f"{out} holds other files. Name a new folder, or the one that an earlier run wrote.")
+        vault = _Vault(out / "secrets")
+        vault.token("deployment")
+        files = _files(inventory, settle(inventory, vault.token), vault, out)
+        _store(out, {f"secrets/{name}": data for name, data in vault.new.items()})
+        for folder in (out / name for name in _REMADE if (out / name).exists()):
+            shutil.rmtree(folder)
+        _store(out, files)
+    except OSError as error:
+        raise ConfigError(f"{error.filename}: {error.strerror}.") from error
+    return [name for _, name, _ in inventory.each()]
+
+
+def _files(inventory: Inventory, settings: Settings, vault: _Vault, out: Path) -> Files:
+    try:
+        trusted, identities = _certify(inventory, vault)
+    except (ValueError, TypeError) as error:
+        raise ConfigError(f"A certificate or key in {out / 'secrets'} cannot be used: {error}.") from error
+    configuration = (_HEADER + tomli_w.dumps(settings.table)).encode()
+    operators = settings.table | {"tls": {"ca_file": settings.table["tls"]["ca_file"]}}
+    files = {"siteswitch.toml": (_HEADER + tomli_w.dumps(operators)).encode(), "prometheus/ca.pem": trusted}
+    files |= {f"prometheus/{name}": text.encode() for name, text in services.prometheus(inventory).items()}
+    common = {"install": (services.FILES / "install").read_bytes(), "siteswitch.toml": configuration}
+    common |= {f"packages/{name}": data for name, data in _packages(inventory).items()}
+    if inventory.stores_ca:
+        common["stores-ca.pem"] = authority(inventory.stores_ca).encode()
+    for place, name, machine in inventory.each():
+        texts = {f"systemd/{unit}": text for unit, text in services.unit_files(settings.config, machine).items()}
+        texts["units"] = "".join(f"{unit}\n" for unit in services.units(inventory, name, place, machine))
+        if "balancer" in machine.runs:
+            texts["haproxy.cfg"] = services.balancer(inventory, place)
+        own = common | {path: text.encode() for path, text in texts.items()}
+        own["identity"] = f"{name} ".encode() + (vault.get("deployment") or b"")
+        held = settings.files_for(machine) | identities.get(name, {}) | {"ca.pem": trusted}
+        own |= {f"secrets/{key}": data for key, data in held.items()}
+        files |= {f"machines/{name}/{path}": data for path, data in own.items()}
+    return files
+
+
+def _certify(inventory: Inventory, vault: _Vault) -> tuple[bytes, dict[str, Files]]:
+    """The authority's bundle, and each machine's certificate and key."""
+    signing_key = vault.keep("ca.key", certificates.new_key)
+    trusted = vault.keep("ca.pem", lambda: certificates.new_authority(signing_key))
+    signer, identities = certificates.Authority(trusted, signing_key), {}
+    for _, name, machine in inventory.each():
+        if not machine.web and set(machine.runs) <= {"balancer"}:  # A certificate would make it a node.
+            continue
+        key, earlier = vault.keep(f"machine.{name}.key", certificates.new_key), vault.get(f"machine.{name}.pem")
+        if (certificate := signer.certify(machine.host, key, earlier)) != earlier:
+            vault.new[f"machine.{name}.pem"] = certificate
+        identities[name] = {"node.pem": certificate, "node.key": key}
+    return trusted, identities
+
+
+def _packages(inventory: Inventory) -> Files:
+    """Machines get the versions of the libraries that this very command runs on."""
+    files, lines = {}, []
+    for package in inventory.packages:
+        if "://" in package or not package.endswith((".whl", ".tar.gz")):
+            lines.append(package)
+        else:
+            files[Path(package).name] = (inventory.path.parent / package).read_bytes()
+            lines.append(f"./{Path(package).name}")
+    pins = {f"{one.name}=={one.version}" for one in distributions() if one.name != "siteswitch"}
+    lists = {"requirements.txt": lines, "constraints.txt": sorted(pins)}
+    return files | {name: "".join(f"{line}\n" for line in listed).encode() for name, listed in lists.items()}
+
+
+def _store(out: Path, files: Files) -> None:
+    """Only this user can ever read a file, and none is ever seen in part."""
+    earlier = os.umask(0o077)
+    try:
+        for name, data in files.items():
+            (path := out / name).parent.mkdir(parents=True, exist_ok=True)
+            (draft := path.with_name(f"{path.name}.new")).write_bytes(data)
+            if path.name == "install":
+                draft.chmod(0o700)
+            draft.replace(path)
+    finally:
+        os.umask(earlier)
