@@ -88,9 +88,10 @@ async def test_a_revision_is_sized_without_being_read(writer):
     assert await writer.sizes([]) == {}
 
 
-async def test_a_batch_is_judged_in_version_order_and_answered_in_the_order_given(writer):
+@pytest.mark.parametrize("patient", [True, False])
+async def test_a_batch_is_judged_in_version_order_and_answered_in_the_order_given(writer, patient):
     writes = [Write(revision(A, 3)), Write(tombstone(A, 2)), Write(revision(A, 1))]
-    assert await writer.commit(writes, NO_FLOORS) == [
+    assert await writer.commit(writes, NO_FLOORS, patient=patient) == [
         Verdict(Result.CREATED, v(2)),
         Verdict(Result.REPLACED, v(1)),
         Verdict(Result.CREATED, 0),

@@ -9,7 +9,7 @@ from typing import Annotated, Any, Literal, get_args
 
 from msgspec import Meta, Struct, field
 
-from siteswitch.config import Role, Section
+from siteswitch.config import Role
 from siteswitch.config.loading import read_toml, refuse, shaped
 
 Table = dict[str, Any]
@@ -33,7 +33,7 @@ def address(host: str, port: int) -> str:
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
 
 
-class Machine(Section, frozen=True):
+class Machine(Struct, frozen=True, forbid_unknown_fields=True):
     host: Host
     runs: list[Program] = field(default_factory=list)
     web: list[Annotated[int, Meta(ge=1, le=65535)]] = field(default_factory=list)
