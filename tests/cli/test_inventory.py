@@ -133,6 +133,10 @@ def test_the_authority_is_replaced_in_three_runs_and_each_trusts_the_one_before(
         runs.append(run())
         assert trusts(runs[-1][1], runs[-2][0]) and trusts(runs[-2][1], runs[-1][0])
     assert not trusts(runs[-1][1], runs[0][0])
+    for name in ("ca.key", "ca.pem"):
+        (out / "secrets" / name).unlink()
+        with pytest.raises(config.ConfigError, match="Put them back"):
+            write(hosts, out)
 
 
 @pytest.mark.parametrize(

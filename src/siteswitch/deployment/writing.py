@@ -47,6 +47,9 @@ def write(hosts: Path, out: Path) -> list[str]:
         if out.exists() and any(out.iterdir()) and not (out / "secrets/deployment").exists():
             raise ConfigError(f"{out} holds other files. Name a new folder, or the one that an earlier run wrote.")
         vault = _Vault(out / "secrets")
+        if vault.get("deployment") and not (vault.get("ca.key") and vault.get("ca.pem")):
+            # Each machine would accept a new authority, and drop out of the deployment as it did.
+            raise ConfigError(f"{out / 'secrets'} lacks ca.key or ca.pem. Put them back, or replace the authority.")
         vault.token("deployment")
         files = _files(inventory, settle(inventory, vault.token), vault, out)
         _store(out, {f"secrets/{name}": data for name, data in vault.new.items()})
