@@ -64,8 +64,8 @@ def test_another_auditor_drains_the_cell_of_one_that_freezes():
 
 
 def test_an_auditor_that_freezes_at_the_fence_costs_two_seconds():
-    """Whoever takes over its watch on a body store has that store checked again, which may end the switch."""
-    assert run_script(partial(freeze_an_auditor, "Yield", ["done", "aborted"], 2), CELLS, 0).offences == []
+    """Whoever takes over its watch on a body store has that store checked again, which does not end the switch."""
+    assert run_script(partial(freeze_an_auditor, "Yield", ["done"], 2), CELLS, 0).offences == []
 
 
 async def hang_one_of_the_writers_shards(world, clients, faults, operator):

@@ -19,7 +19,7 @@ from siteswitch.protocol import operations, readiness, ways_in
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.journal import State
 from siteswitch.protocol.messages.moves import Inquire
-from siteswitch.protocol.messages.readiness import AskWaysIn
+from siteswitch.protocol.messages.readiness import AskWaysIn, Probed
 from siteswitch.protocol.moves import FIRST_WRITE_S, SETTLING_S
 from siteswitch.protocol.operations import TRY
 from siteswitch.protocol.readiness import Verdict
@@ -33,6 +33,8 @@ from siteswitch.stores.cell import Cell
 
 _AGAIN_S = 0.25
 _ASK_S = 2.0
+_WANDERING_S = 30.0
+"""Among many machines, some are slow at any moment. So a check goes on for so long while nothing fails twice."""
 
 
 async def before_switch(run: Run, order: operations.Switch | operations.Rehearse, state: State, survey: Survey) -> str:
@@ -43,9 +45,10 @@ async def before_switch(run: Run, order: operations.Switch | operations.Rehearse
         raise Ended("refused", why, f"Run `rejoin --site {site.name}` first.")
     writer = site.tasks.spawn(site.network.call(state.scribe, Inquire(""), 2.0))
     writers = site.tasks.spawn(_writers_ways_in(run, order))
+    passed: dict[str, Probed] = {}
 
     async def try_site() -> Verdict:
-        verdict = await survey.try_site(site.name)
+        verdict = await survey.try_site(site.name, passed)
         if not verdict.ready or (theirs := await writers) == WaysIn():
             return verdict
         own = await site.network.call(run.operation.controller, AskWaysIn(answered=True), _ASK_S)
@@ -62,9 +65,9 @@ async def before_switch(run: Run, order: operations.Switch | operations.Rehearse
         raise Ended("refused", f"{state.writer}'s scribe does not answer.", next_step) from error
     verdict, patience_s = await trying, LONGEST_S  # One slow answer is no reason to refuse.
     while not verdict.ready and clock.now() - began < patience_s:
-        patience_s = SETTLING_S
         await asyncio.sleep(2 * _AGAIN_S)
-        verdict = await try_site()
+        failed, verdict = {found.where for found in verdict.problems}, await try_site()
+        patience_s = SETTLING_S if any(found.where in failed for found in verdict.problems) else _WANDERING_S
     if not verdict.ready:
         why = f"{site.name} cannot take over. {readiness.summary(verdict.problems)}"
         raise Ended("refused", why, verdict.problems[0].fix)
@@ -158,10 +161,10 @@ async def _first_writes(
     site: Site, survey: Survey, move: str, patience_s: float, *, ask_guards: bool = False
 ) -> list[Problem]:
     """Why some cell of the writer has not taken a write of each kind in that time. Nothing, after a later move."""
-    writer = site.journal.state.writer
+    writer, passed = site.journal.state.writer, dict[str, Probed]()
 
     async def failures() -> list[Problem]:
-        found = (await survey.ask(writer, "write")).problems
+        found = (await survey.ask(writer, "write", passed)).problems
         return found or (await survey.failing_guards(writer) if ask_guards and writer == site.name else [])
 
     problems = [readiness.unchecked(writer, f"no write has ended in {patience_s:.0f} s")]

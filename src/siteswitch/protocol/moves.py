@@ -39,6 +39,10 @@ _ASSUMED = 10_000, 12.5e6
 carry. A link that is slower than this shows in the rounds themselves."""
 _LEAST_SPAN_S = 0.3
 _FEW_VERSIONS, _FEW_BYTES = 8_000, 16 << 20
+_MOST_SHARES = 5
+"""Cells drain side by side, so more may be left among many. But each also reads past the others' records."""
+_FEW_FILE_BYTES = 256 << 10
+"""For each cell. So little may as well cross twice."""
 
 
 @dataclass(frozen=True)
@@ -95,11 +99,12 @@ def way_back_s(used_s: float) -> float:
     return _LEAST_WAY_BACK_S + max(_spare_s(used_s), 0)
 
 
-def is_backlog_small(versions_behind: int, left: Mapping[Copied, Left], *, patient: bool) -> bool:
+def is_backlog_small(versions_behind: int, left: Mapping[Copied, Left], *, patient: bool, cells: int = 1) -> bool:
     """Until it is, the followers work it off. The rounds drop their copies of files, which would then cross twice."""
-    files_s = left.get("blobs", Left()).seconds
-    files_near = (files_s is not None and files_s <= SHORT_S) or not patient
-    return files_near and versions_behind < _FEW_VERSIONS and sum(one.bytes for one in left.values()) < _FEW_BYTES
+    files, shares = left.get("blobs", Left()), min(cells, _MOST_SHARES)
+    files_near = files.seconds is not None and (files.seconds <= SHORT_S or files.bytes <= cells * _FEW_FILE_BYTES)
+    few_bytes = sum(one.bytes for one in left.values()) < shares * _FEW_BYTES
+    return (files_near or not patient) and versions_behind < shares * _FEW_VERSIONS and few_bytes
 
 
 @dataclass(frozen=True)

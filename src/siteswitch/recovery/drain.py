@@ -3,6 +3,10 @@
 It does the followers' work again from their watermarks, since it must not wait for their next step or depend on their
 being alive. It reads entries before they are safe: an outcome is a fact about the old site's database either way.
 An auditor runs it, or the new site's scribe if no auditor answers.
+
+Only evidence ends a switch: a database in a new life, or a body store whose watermark has fallen. A store that was just
+out of sight may have been restored, so its cell is proved again from the watermarks, after the fence as before it. The
+followers go on raising those during a drain, so that repeats only the last second or two of looking, and no copy.
 """
 
 import asyncio
@@ -10,7 +14,7 @@ import logging
 import math
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
-from dataclasses import replace
+from dataclasses import dataclass, replace
 
 from siteswitch.protocol.journal import Intent, Lane, Store, whole_through
 from siteswitch.protocol.ledger import Batch, Ledger
@@ -43,6 +47,16 @@ _MAX_BEHIND = 10_000
 _MAX_BATCHES = 64
 _PREFETCH_BEHIND = 1_000
 _SILENT_STORE_S = 20.0
+_OUT_OF_SIGHT_S = 3.0
+"""After the fence, a store that has failed a look has so long to answer again. Writes are paused meanwhile."""
+_PROVED_S = 1.5
+"""A final proof stands for so long while it is checked again. Or every cell's look would have to be quick at once."""
+
+
+@dataclass(frozen=True)
+class _Doubt:
+    why: str
+    has_evidence: bool = True
 
 
 class Drains:
@@ -59,10 +73,10 @@ class Drains:
             self._site.tasks.spawn(self._drop_once_unasked(name))
         drain = self._running[name]
         reached = await drain.reach(call.version, final=call.final)
-        if reached.doubt and not call.final and self._running.get(name) is drain:
-            log.warning("draining again: %s", reached.doubt)
+        if (doubt := drain.doubt) and not (call.final and doubt.has_evidence) and self._running.get(name) is drain:
+            log.warning("draining again: %s", doubt.why)
             drain.tasks.cancel()
-            self._running[name] = Drain(self._site, call.share)
+            self._running[name] = Drain(self._site, call.share, doubt.why)
         return reached
 
     async def _drop_once_unasked(self, name: tuple[str, Share]) -> None:
@@ -120,23 +134,27 @@ class DrainApplier(Applier):
 
 
 class Drain:
-    def __init__(self, site: Site, share: Share) -> None:
+    def __init__(self, site: Site, share: Share, earlier_doubt: str = "") -> None:
         self._site, self._share, self._cell = site, share, site.stores.cells[share.cell]
         self.tasks, self.asked_at = Tasks(), clock.now()
+        self.doubt: _Doubt | None = None
+        """Once there is one, this drain proves nothing more."""
+        self._earlier_doubt, self._began_at, self._proved_at = earlier_doubt, clock.now(), -math.inf
         self._first_look: dict[Store, Trust] = {}
         """At the cell's stores, before anything was checked. The proof holds only for those incarnations."""
         self._applier: DrainApplier | None = None
         self._changed = Signal()
         self._ledger = Ledger(0)
         self._wanted: tuple[Version, bool] = 0, False
-        self._proof: asyncio.Task[str] | None = None
+        self._proof: asyncio.Task[None] | None = None
         self._reading = self.tasks.spawn(repeat("draining", self._follow, 0))
 
     async def reach(self, version: Version, *, final: bool) -> Reached:
         """A final proof is checked again at each call, since it may have to wait long for another cell's."""
         self.asked_at = clock.now()
-        if not self._proof or self._wanted != (version, final):
-            self._wanted = version, final
+        if self._wanted != (version, final):
+            self._wanted, self._proof, self._proved_at = (version, final), None, -math.inf
+        if not self._proof:
             if self._applier:
                 self._applier.slowest_s = {}
             self._proof = self.tasks.spawn(self._prove(version, final))
@@ -145,13 +163,18 @@ class Drain:
         ended = proof.done() and not proof.cancelled()
         if proof.done() and (final or not ended) and proof is self._proof:
             self._proof = None
-        doubt = proof.result() if ended else ""
+        if ended:
+            proof.result()
         if not self._applier:
-            return Reached(False, "", Amount(), Amount(), [], {}, set())
-        return self._applier.report(ended and not doubt, doubt)
+            is_gone = final and clock.now() - self._began_at > _OUT_OF_SIGHT_S
+            return Reached(False, self._earlier_doubt if is_gone else "", Amount(), Amount(), [], {}, set())
+        if doubt := self.doubt:
+            return self._applier.report(False, doubt.why if doubt.has_evidence else "")
+        stands = self._wanted == (version, True) and clock.now() - self._proved_at < _PROVED_S
+        return self._applier.report(ended or stands, "")
 
-    async def _prove(self, version: Version, final: bool) -> str:
-        """Waits until every write that was known to be committed at this entry is here. Returns any doubt of that."""
+    async def _prove(self, version: Version, final: bool) -> None:
+        """Waits until every write that was known to be committed at this entry is here, and notes any doubt of that."""
         while not (applier := self._applier):
             await self._changed.until(lambda: self._applier, math.inf)
         while not await applier.changed.until(lambda: applier.has_reached(version), math.inf):
@@ -159,35 +182,42 @@ class Drain:
         if final:
             self._reading.cancel()
             if self._ledger.read != version or self._ledger.open or applier.pending:
-                return f"{self._site.peer_name} opened a later epoch first"
+                self.doubt = _Doubt(f"{self._site.peer_name} opened a later epoch first")
+                return
         try:
-            doubt, flaw = await together([self._doubt(applier), self._flaw()])
+            doubt, flaw = await together([self._look_again(applier), self._flaw()])
         except FAULTS as error:
-            return str(error) or f"{self._site.name}'s stores did not answer"
-        return doubt or (flaw if final else "")
+            doubt, flaw = _Doubt(str(error) or f"{self._site.name}'s stores did not answer", has_evidence=False), None
+        self.doubt = self.doubt or (flaw if final else None) or doubt
+        if self._wanted == (version, final):
+            self._proved_at = clock.now()
 
-    async def _doubt(self, applier: DrainApplier) -> str:
+    async def _look_again(self, applier: DrainApplier) -> _Doubt | None:
         """Why what has been checked may not be here any more."""
+        doubts = list[_Doubt]()
         for store, trust in (await watch.look(self._site, self._cell, _SILENT_STORE_S)).items():
-            if (store == "rows" and applier.refused) or not trust.continues(self._first_look[store]):
-                # A body store gives no sign of a restart, so its silence counts as one.
-                what = "database has restarted" if store == "rows" else f"store for {store} fell silent or went back"
-                return f"{self._site.name}'s {what}, and may have lost writes that had been checked"
-        return ""
+            first = self._first_look[store]
+            if (store == "rows" and applier.refused) or not trust.continues(first):
+                fell = trust.through is not None and trust.through < (first.through or 0)
+                what = f"store for {store} {'went back' if fell else 'fell silent'}"
+                what = "database has restarted" if store == "rows" else what
+                why = f"{self._site.name}'s {what}, and may have lost writes that had been checked"
+                doubts.append(_Doubt(why, has_evidence=fell or store == "rows"))
+        return max(doubts, key=lambda doubt: doubt.has_evidence, default=None)
 
-    async def _flaw(self) -> str:
+    async def _flaw(self) -> _Doubt | None:
         """The first share also answers for the adopted tables."""
         flaw = await self._site.stores.flaw() if self._share.cell == self._share.part == 0 else ""
-        return flaw and f"at {self._site.name}, {flaw}"
+        return _Doubt(f"at {self._site.name}, {flaw}") if flaw else None
 
     async def _begin(self) -> DrainApplier:
         """From as far as the cell's stores can be trusted."""
         site = self._site
-        look = await watch.look(site, self._cell)
+        look = await watch.look(site, self._cell, _SILENT_STORE_S)
         stored = await self._cell.rows.marks()
         marks = {lane: min(slices) for lane, slices in stored.items()}
         marks |= {store: look[store].through or 0 for store in self._cell.bodies}
-        if look["rows"].through is None or whole_through(marks) < site.journal.tip.start:
+        if any(trust.through is None for trust in look.values()) or whole_through(marks) < site.journal.tip.start:
             raise StoreError(f"the stores of {shard_name(self._cell.index)} are silent, or are being copied in full")
         self._first_look = look
         applier = DrainApplier(site, self._cell, look["rows"].state.incarnation, marks, self.tasks)

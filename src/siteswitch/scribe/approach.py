@@ -116,7 +116,7 @@ class Approaching:
             behind = self._move.progress.behind = sequence_of(tip.last) - sequence_of(mark)
             self._move.progress.waiting_for = min(DURABLE, key=lambda store: here.marks.get(store, 0))
             patient = self._waited_s < min(HUNG_S, self._order.drain_timeout_s / 4) or bool(self._told)
-            small = is_backlog_small(behind, await self._left(), patient=patient)
+            small = is_backlog_small(behind, await self._left(), patient=patient, cells=len(site.stores.cells))
             watched = self._is_watched()
             stuck = clock.now() - moved_at > (HUNG_S if watched else _UNWATCHED_S)
             if (small or stuck) and (mark >= tip.start or not watched):

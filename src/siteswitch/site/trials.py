@@ -1,6 +1,7 @@
 """Trying one store with a read, or with a write that leaves nothing behind. Auditors and guards do it alike."""
 
 import asyncio
+import contextlib
 import itertools
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
@@ -18,6 +19,8 @@ from siteswitch.stores.sharded import Stores
 LIMIT_S = 5.0
 """As long as a guard waits for a commit."""
 _FENCE_S = 3.0
+_SILENT_NODES = 4
+"""A starved node answers between its silences, and so may be chosen again."""
 
 
 @dataclass(frozen=True)
@@ -88,10 +91,11 @@ async def try_write(stores: Stores, part: Part, name: str, site: str, state: Cal
         await _expect_fence(rows, part.indexes[0], site, state)
     elif part.store != "cache":
         bodies = stores.cells[part.indexes[0]].bodies[part.store]
-        try:
-            await bodies.try_write(name)
-        except NodeSilent:  # As a real write does, it goes to another node, under a name that the first cannot touch.
-            await bodies.try_write(f"{name}+")
+        for _ in range(_SILENT_NODES):
+            with contextlib.suppress(NodeSilent):
+                return await bodies.try_write(name)
+            name += "+"  # As a real write does, it goes to another node, under a name that the first cannot touch.
+        await bodies.try_write(name)
 
 
 async def _expect_fence(rows: Rows, shard: int, site: str, state: Callable[[], State | None]) -> None:

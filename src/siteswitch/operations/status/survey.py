@@ -110,16 +110,20 @@ class Survey:
                 problems.append(Problem("adopt.tables", why, fix, "blocker"))
         return [found for found in problems if found.severity == "blocker" or found.where == f"{of} guards"]
 
-    async def try_site(self, of: str) -> Verdict:
+    async def try_site(self, of: str, passed: dict[str, Probed] | None = None) -> Verdict:
         """From a write of each kind that is tried now, on new connections and by each guard. The only earlier
-        finding that it believes is that a node is silent."""
+        finding that it believes is that a node is silent.
+
+        A check that tries again gives the same `passed` each time. The stores that have passed it are kept there and
+        not tried again, or every cell would have to be well at one moment.
+        """
         leaving = self._site.config.peer_of(of)
         silent = self.silent()
         nodes = together(
             self._nodes[node].get(0, _BRIEF_S, ANSWER_S + 1) if node in silent else self._nodes[node].fresh()
             for node in self._roles(of)
         )
-        _, answers, tables = await asyncio.gather(nodes, self.ask(of, "switch"), self._tables(leaving))
+        _, answers, tables = await asyncio.gather(nodes, self.ask(of, "switch", passed), self._tables(leaving))
         answers.problems = _without_flaws(answers.problems, tables)
         return self._judge(of, answers)
 
@@ -204,10 +208,14 @@ class Survey:
         config = self._site.config
         return self._able([*in_turn(config, of, turn), *config.places[of].controllers])
 
-    async def ask(self, of: str, depth: Depth) -> Answers:
+    async def ask(self, of: str, depth: Depth, passed: dict[str, Probed] | None = None) -> Answers:
         await together(self._nodes[node].get(LONGEST_S, 0, _FIRST_S) for node in self._roles(of))
         parts = [part for part in self._parts[of] if depth != "write" or part.store == "rows"]
-        probed, (problems, guards) = await asyncio.gather(self._probe(of, parts, depth), self._guards(of, depth))
+        passed = {} if passed is None else passed
+        untried = [part for part in parts if part.name not in passed]
+        probed, (problems, guards) = await asyncio.gather(self._probe(of, untried, depth), self._guards(of, depth))
+        probed |= passed
+        passed |= {name: each for name, each in probed.items() if readiness.verdict(each.problems, writer=False).ready}
         answers = Answers([found for each in probed.values() for found in each.problems], {}, guards)
         answers.shapes = {name: each.shape for name, each in probed.items()}
         answers.marks = {p.indexes[0]: probed[p.name].marks for p in parts if p.store == "rows" and p.name in probed}

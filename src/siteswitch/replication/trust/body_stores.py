@@ -25,7 +25,7 @@ from siteswitch.replication.trust.watch import (
 from siteswitch.runtime import clock
 from siteswitch.site import Site
 from siteswitch.site.notices import doubt_cell
-from siteswitch.stores.base import Busy, StoreError
+from siteswitch.stores.base import Busy, NodeSilent, StoreError
 from siteswitch.stores.cell import Cell
 
 log = logging.getLogger(__name__)
@@ -67,7 +67,8 @@ class BodyWatch:
     """Copies one cell's watermark into its body store, and takes the watermark back if the store turns out older.
 
     A body store has no sign of a restart. So whatever was verified since the last copy is verified again after any
-    silence, in which the store may have been restored. One that says it is busy has not been.
+    silence, in which the store may have been restored. One that says it is busy has not been, and nor has one whose
+    other nodes answer while one is silent.
     """
 
     def __init__(self, site: Site, cell: Cell, store: BodyStore) -> None:
@@ -88,7 +89,7 @@ class BodyWatch:
     async def run(self) -> None:
         try:
             while True:
-                with contextlib.suppress(Busy):
+                with contextlib.suppress(Busy, NodeSilent):
                     await self._check()
                 self._hurried.clear()
                 with contextlib.suppress(TimeoutError):

@@ -1,0 +1,158 @@
+"""A switch among many cells, some of whose stores are slow or out of sight. None of them has lost anything."""
+
+import asyncio
+import copy
+import itertools
+from functools import partial
+
+import pytest
+
+from siteswitch.protocol.operations import Switch
+from siteswitch.stores.base import NodeSilent, StoreError
+from siteswitch_lab.simulation.layout import Layout
+from siteswitch_lab.simulation.run import run_script
+
+CELLS = Layout(shards=8, auditors=8)
+
+
+async def keep_writing(clients, operator, attempts):
+    for number in itertools.count():
+        change = clients.new_put((("page", "media")[number % 2], f"n{number}"))
+        attempts.append(asyncio.create_task(clients.write(change, operator.writer)))
+        await asyncio.sleep(0.05)
+
+
+async def switch_under_load(clients, operator):
+    writing = asyncio.create_task(keep_writing(clients, operator, attempts := []))
+    await asyncio.sleep(2)
+    switch = await operator.order(Switch("west"))
+    writing.cancel()
+    await asyncio.wait(attempts)
+    return switch
+
+
+def at_west_auditors(world, label, fault):
+    """`fault` is given the auditor's number, before each such call is sent and before its answer is taken."""
+
+    async def hold(called):
+        if called == label and (name := world.loop.current.name).startswith("west-auditor"):
+            await fault(int(name.rpartition("-")[2]))
+
+    world.storage.weather.hold = hold
+
+
+async def beside_silent_nodes(world, clients, faults, operator):
+    dice = world.dice("silent nodes")
+
+    async def now_and_then(auditor):
+        if dice.random() < 0.2:
+            raise NodeSilent("the node that was asked has fallen silent")
+
+    def rewinds():
+        return [rows.tables.incarnations["blobs"] for rows in world.storage.sites["west"].rows]
+
+    await asyncio.sleep(3)
+    before = rewinds()
+    at_west_auditors(world, "blobs.set_beacon", now_and_then)
+    switch = await switch_under_load(clients, operator)
+    assert switch.outcome == "done" and switch.write_pause_seconds < 0.3 and rewinds() == before
+
+
+def test_a_store_whose_other_nodes_answer_is_not_checked_again():
+    assert run_script(beside_silent_nodes, CELLS, 0).offences == []
+
+
+async def beside_slow_looks(world, clients, faults, operator):
+    """In half of the cells, each look takes 0.3 to 0.7 s."""
+    dice = world.dice("slow looks")
+
+    async def slowly(auditor):
+        await asyncio.sleep(auditor % 2 * dice.uniform(0.15, 0.35))
+
+    await asyncio.sleep(3)
+    at_west_auditors(world, "blobs.beacon", slowly)
+    switch = await switch_under_load(clients, operator)
+    assert switch.outcome == "done" and switch.write_pause_seconds < 1.5
+
+
+def test_the_cells_need_not_all_be_quick_at_one_moment():
+    assert run_script(beside_slow_looks, CELLS, 0).offences == []
+
+
+async def go_down_at_the_fence(role, down_s, meanwhile, world, faults):
+    fenced = asyncio.Event()
+    world.events.tripwires["Yield"] = fenced.set
+    await fenced.wait()
+    with faults._down(world.storage.sites["west"].servers[role][-1:]):
+        await asyncio.sleep(down_s)
+        meanwhile()
+
+
+async def with_a_store_down(role, down_s, outcome, most_s, world, clients, faults, operator):
+    await asyncio.sleep(3)
+    fault = asyncio.create_task(go_down_at_the_fence(role, down_s, lambda: None, world, faults))
+    switch = await operator.order(Switch("west"))
+    assert switch.outcome == outcome and switch.write_pause_seconds < most_s, switch.reason
+    await fault
+
+
+@pytest.mark.parametrize("role", ["content", "blobs"])
+@pytest.mark.parametrize(("down_s", "outcome", "most_s"), [(0.5, "done", 1.5), (10, "aborted", 4.5)])
+def test_a_store_that_fails_its_last_look_has_three_seconds_to_answer(role, down_s, outcome, most_s):
+    script = partial(with_a_store_down, role, down_s, outcome, most_s)
+    assert run_script(script, Layout(shards=3, auditors=3), 0).offences == []
+
+
+def test_a_database_that_restarts_at_the_fence_ends_the_switch():
+    script = partial(with_a_store_down, "rows", 0.5, "aborted", 4.5)
+    assert run_script(script, Layout(shards=3, auditors=3), 0).offences == []
+
+
+async def restore_while_out_of_sight(world, clients, faults, operator):
+    """The backup has the watermark that the drain began from, and lacks files that the drain has seen since."""
+    faults.loses_data = True
+    blobs, backups = world.storage.sites["west"].bodies["blobs"], []
+
+    def back_up():
+        backups.append({name: copy.copy(part) for name, part in vars(blobs).items()})
+
+    async def write_before_the_fence():
+        while not backups:
+            await asyncio.sleep(0.01)
+        with faults.hung(world.storage.sites["east"].servers["rows"]):  # No round ends meanwhile.
+            await asyncio.sleep(0.2)
+            back_up()
+        await asyncio.gather(*(clients.write(clients.new_put(("media", f"f{n}")), "east") for n in range(20)))
+
+    def restore():
+        lost.extend(blobs.objects.keys() - backups[-1]["objects"].keys())
+        vars(blobs).update(backups[-1])
+
+    await asyncio.sleep(3)
+    world.events.tripwires["Reach"], lost = back_up, []
+    work = [write_before_the_fence(), go_down_at_the_fence("blobs", 0.3, restore, world, faults)]
+    tasks = [asyncio.create_task(each) for each in work]
+    switch = await switch_under_load(clients, operator)
+    assert switch.outcome == "done" and lost
+    await asyncio.gather(*tasks)
+
+
+def test_what_a_store_lost_while_it_was_out_of_sight_is_copied_again_before_the_switch_opens():
+    assert run_script(restore_while_out_of_sight, Layout(), 0).offences == []
+
+
+async def fail_trials_by_turns(world, clients, faults, operator):
+    """At any moment, the trials of a third of the databases fail."""
+
+    async def by_turns(auditor):
+        if int(2 * world.loop.now) % 3 == auditor % 3:
+            raise StoreError("no answer")
+
+    await asyncio.sleep(3)
+    at_west_auditors(world, "rows.try_write", by_turns)
+    switch = await operator.order(Switch("west"))
+    assert switch.outcome == "done", switch.reason
+
+
+def test_a_check_does_not_try_again_the_stores_that_have_passed_it():
+    assert run_script(fail_trials_by_turns, CELLS, 0).offences == []
