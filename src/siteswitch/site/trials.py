@@ -93,7 +93,8 @@ async def try_write(stores: Stores, part: Part, name: str, site: str, state: Cal
         bodies = stores.cells[part.indexes[0]].bodies[part.store]
         for _ in range(_SILENT_NODES):
             with contextlib.suppress(NodeSilent):
-                return await bodies.try_write(name)
+                await bodies.try_write(name)
+                return
             name += "+"  # As a real write does, it goes to another node, under a name that the first cannot touch.
         await bodies.try_write(name)
 
