@@ -42,7 +42,7 @@ _FEW_VERSIONS, _FEW_BYTES = 8_000, 16 << 20
 _MOST_SHARES = 5
 """Cells drain side by side, so more may be left among many. But each also reads past the others' records."""
 _FEW_FILE_BYTES = 256 << 10
-"""For each cell. So little may as well cross twice."""
+"""For each cell but one. Among many, some cell's files are always late, and so little may as well cross twice."""
 
 
 @dataclass(frozen=True)
@@ -102,7 +102,7 @@ def way_back_s(used_s: float) -> float:
 def is_backlog_small(versions_behind: int, left: Mapping[Copied, Left], *, patient: bool, cells: int = 1) -> bool:
     """Until it is, the followers work it off. The rounds drop their copies of files, which would then cross twice."""
     files, shares = left.get("blobs", Left()), min(cells, _MOST_SHARES)
-    files_near = files.seconds is not None and (files.seconds <= SHORT_S or files.bytes <= cells * _FEW_FILE_BYTES)
+    files_near = files.seconds is not None and (files.seconds <= SHORT_S or files.bytes < (cells - 1) * _FEW_FILE_BYTES)
     few_bytes = sum(one.bytes for one in left.values()) < shares * _FEW_BYTES
     return (files_near or not patient) and versions_behind < shares * _FEW_VERSIONS and few_bytes
 
