@@ -88,7 +88,7 @@ class Amount(Struct, frozen=True, array_like=True):
 class Reached(Struct, array_like=True):
     done: bool
     doubt: str
-    """The evidence that what was checked cannot be relied on. Unless the version is final, the drain has begun again."""
+    """Evidence that what was checked cannot be relied on. Unless the version is final, the drain has begun again."""
     verified: Amount
     left: Amount
     """The writes that are known to have committed, and not to be here."""
