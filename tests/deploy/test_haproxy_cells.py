@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 from collections import Counter
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 from functools import partial
 from urllib.parse import quote
 
@@ -159,3 +159,24 @@ async def test_held_pages_outlive_a_web_process_a_switch_and_every_database_and_
         await read_all("east")
         await until_down(*(node.name for node in lab.nodes("east", "web") if lab.pid(node.name)))
         await read_all("west")
+
+
+async def test_a_read_that_would_wait_goes_to_the_other_site_while_that_is_up(haproxy):
+    async def answer(site, request):
+        refuses = request.headers.get("Siteswitch-Impatient") == site and request.path == "/pages/on-its-way"
+        return web.Response(text=site, status=503 if refuses else 200)
+
+    async def read(name):
+        with suppress(aiohttp.ServerDisconnectedError):  # Until the checks show that the other site has gone.
+            async with aiohttp.request("GET", f"{url}/pages/{name}", headers={"Siteswitch-Impatient": "west"}) as got:
+                return got.status, await got.text()
+
+    async with RawTestServer(partial(answer, "east")) as east, RawTestServer(partial(answer, "west")) as west:
+        ports = {"east": east.port, "west": west.port}
+        url = haproxy("haproxy-cells.cfg", placed({server: f"127.0.0.1:{ports[server[0]]}" for server in SERVERS}))
+        async with asyncio.timeout(60):
+            while [await read(name) for name in ("here", "on-its-way") * 5] != [(200, "east"), (200, "west")] * 5:
+                await asyncio.sleep(0.1)
+            await west.close()
+            while [await read("on-its-way") for _ in range(5)] != [(200, "east")] * 5:
+                await asyncio.sleep(0.1)

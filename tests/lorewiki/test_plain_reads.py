@@ -17,7 +17,7 @@ from lorewiki.app import Lorewiki
 from siteswitch.frontends import http
 from siteswitch.frontends.http import room
 from siteswitch.frontends.http.connection import TICK_S, Connection, Connections
-from siteswitch.guard import Payload, connect
+from siteswitch.guard import NotFound, Payload, Unavailable, connect
 
 ODD_TITLES = ["a b", "a+b", "a%20b", "a/b", "/a", "..", "é", "a?b", "a#b", "a;b=c", "\0", "x" * 255]
 BROWSER = [
@@ -227,6 +227,37 @@ def test_a_slow_reader_is_dropped_only_once_it_stops_and_others_are_refused_for_
             assert transport.is_closing()
 
     run(download())
+
+
+def test_an_impatient_read_is_refused_at_once_and_its_late_answer_goes_to_no_other_request(site, monkeypatch):
+    front, run = site
+    reads = []
+
+    def refresh(key, form, on_wait):
+        reads.append((asyncio.get_running_loop().create_future(), on_wait))
+        return reads[-1][0]
+
+    async def ask(connection, name, site):
+        before = len(reads)
+        connection.data_received(READ.replace(b"Page-2", name) + b"siteswitch-impatient: %b\r\n\r\n" % site)
+        while len(reads) == before:
+            await asyncio.sleep(0)
+        return reads[-1]
+
+    async def talk():
+        async with AsyncExitStack() as stack:
+            client, _, connection = await accept(stack, front, Connections(front))
+            first, on_wait = await ask(connection, b"On-its-way", b"east")
+            on_wait()
+            assert (await asyncio.get_running_loop().sock_recv(client, 4096)).startswith(b"HTTP/1.1 503")
+            second, on_wait = await ask(connection, b"Another", b"west")
+            assert not on_wait
+            first.set_exception(NotFound("There is no such key."))
+            second.set_exception(Unavailable("The second."))
+            assert b"The second." in await asyncio.get_running_loop().sock_recv(client, 4096)
+
+    monkeypatch.setattr(front.guard.reader, "refresh", refresh)
+    run(talk())
 
 
 def test_a_front_that_asks_for_a_login_serves_no_held_page_without_it(site):

@@ -5,6 +5,8 @@ from collections.abc import Mapping
 
 SITE = "Siteswitch-Site"
 """It marks a read that only the writer may answer."""
+IMPATIENT = "Siteswitch-Impatient"
+"""A load balancer that would ask the other site after a 503 names its own, which then waits for no body to arrive."""
 EPOCH = "Siteswitch-Epoch"
 """The answer to a write gives it, and a marked read may bring it back. See `Guard.expect_writer`."""
 

@@ -1,7 +1,8 @@
 """A reader's connections to the web processes. It speaks HTTP itself: a library would cost several times the rest.
 
 Like deploy/haproxy-cells.cfg, it routes by key in a lab with cells, spreads the hottest keys, passes over a process
-that is not serving promptly, and asks a second when the first gives no answer. After a 503 it asks the other site.
+that fails a check, and asks a second when the first gives no answer. After a 503 it asks the other site, and while that
+is in use it tells its own to wait for no body.
 """
 
 import asyncio
@@ -13,6 +14,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import NamedTuple, cast
 
+from siteswitch.guard import marks
 from siteswitch.protocol.shares import homes
 from siteswitch_lab.judge.record import NO_ANSWER, SHED
 from siteswitch_lab.plan import Node, Plan
@@ -30,7 +32,9 @@ BROWSER = (
 TIMEOUT_S = 3.0
 _ABANDONED_S = 30.0
 """A read that has timed out keeps its connection so long. Closing it at once would meet a stall with new ones."""
-_PROBE_S = 0.5
+_CHECK_S, _CHECK_TIMEOUT_S = 0.25, 1.0
+_UNUSED_S = 2.0
+"""It checks only the processes that it has lately had a use for."""
 _CONNECTIONS = 600
 """To each web process. With few, slow reads of cold files would hold them all, and the rest would queue here."""
 _OPENING = 8
@@ -44,6 +48,8 @@ class Read(NamedTuple):
     number: int
     hot: bool
     retried: bool = False
+    at_home: bool = True
+    """It went to one of its own processes at the reader's own site."""
 
 
 Answered = Callable[[str, Read, int, bytes, int], None]
@@ -61,8 +67,9 @@ class _Connection(asyncio.Protocol):
 
     def send(self, read: Read) -> None:
         self.read, self.timed_out = read, False
+        header = self._web.site.header if read.at_home and not read.retried else b""
         path = b"media/File" if read.is_file else b"pages/Page"
-        self.transport.write(b"GET /%b-%d HTTP/1.1\r\n%b" % (path, read.number, BROWSER))
+        self.transport.write(b"GET /%b-%d HTTP/1.1\r\n%b%b" % (path, read.number, header, BROWSER))
 
     def data_received(self, data: bytes) -> None:
         self._held = data = self._held + data
@@ -88,8 +95,12 @@ class _Web:
         self._opening: set[asyncio.Task[None]] = set()
         self._waiting: deque[Read] = deque()
         self.up = self.prompt = True
+        self._used_at = 0.0
 
     def send(self, read: Read) -> None:
+        self._used_at = read.due
+        if self._probing is None:
+            self.doubt()
         if self._idle:
             self._idle.pop().send(read)
         elif len(self._waiting) >= _MAX_WAITING:
@@ -128,22 +139,21 @@ class _Web:
             self.site.ended(self, self._waiting.popleft(), NO_ANSWER)
 
     def doubt(self) -> None:
-        """Ask whether it is serving promptly, until it is."""
+        """Ask whether it is serving promptly, until it is and has no reads."""
         if self._probing is None:
             self._probing = asyncio.create_task(self._probe())
 
     async def _probe(self) -> None:
-        while not await self._says(b"/serving?prompt"):
-            self.prompt = False
-            self.up = await self._says(b"/serving")
-            await asyncio.sleep(_PROBE_S)
-        self.up = self.prompt = True
-        await asyncio.sleep(_PROBE_S)
-        self._probing = None
+        while self._probing:
+            self.prompt = await self._says(b"/serving?prompt", _CHECK_TIMEOUT_S)
+            self.up = self.prompt or await self._says(b"/serving", TIMEOUT_S)
+            await asyncio.sleep(_CHECK_S)
+            if self.prompt and time.time() - self._used_at > _UNUSED_S:
+                self._probing = None
 
-    async def _says(self, path: bytes) -> bool:
+    async def _says(self, path: bytes, timeout_s: float) -> bool:
         with suppress(OSError):
-            async with asyncio.timeout(TIMEOUT_S):
+            async with asyncio.timeout(timeout_s):
                 reader, writer = await asyncio.open_connection(self._node.host, self._node.port())
                 try:
                     writer.write(b"GET %b HTTP/1.1\r\n%b" % (path, BROWSER))
@@ -177,6 +187,8 @@ class Site:
     def __init__(self, plan: Plan, name: str, parts: list[int], sites: dict[str, "Site"], answered: Answered) -> None:
         self._name, self._sites, self._answered = name, sites, answered
         self.in_use = False
+        self.header = b""
+        """For a first try, while the other site is in use."""
         self._webs = [_Web(self, node) for node in plan.select(name, "web")]
         self._cells = plan.options.shards if plan.options.cells else 0
         self._ours = self._webs
@@ -197,7 +209,7 @@ class Site:
         own = self._homes(read)
         quick = [web for web in (*others, *own) if web.prompt and web is not but]
         spares = quick or [web for web in (*own, *others, *self._ours) if web.up and web is not but]
-        return (spares[0] if spares else random.choice(self._ours)).send(read)
+        return (spares[0] if spares else random.choice(self._ours)).send(read._replace(at_home=False))
 
     def _homes(self, read: Read) -> list[_Web]:
         webs = self._webs
@@ -216,5 +228,7 @@ class Site:
             self._answered(self._name, read, status, answer, start)
 
     def expire(self, now: float) -> None:
+        has_other = any(site.in_use for site in self._sites.values() if site is not self)
+        self.header = f"{marks.IMPATIENT}: {self._name}\r\n".encode() if has_other else b""
         for web in self._webs:
             web.expire(now - TIMEOUT_S)

@@ -23,6 +23,7 @@ from siteswitch.frontends.http.loads import Loads
 from siteswitch.frontends.http.ordinary import ALWAYS_SENT_BYTES, OVERLOADED, Ordinary
 from siteswitch.frontends.http.problems import problem_of
 from siteswitch.frontends.http.room import Room
+from siteswitch.guard import marks
 from siteswitch.guard.counting import COUNTS
 from siteswitch.guard.errors import GuardError, NotFound, Unavailable
 from siteswitch.guard.read.held import Copy, Form
@@ -47,6 +48,7 @@ _TLS_READ_BYTES = 272 << 10
 """TLS keeps two buffers for what comes on a connection, and neither shrinks. Each grows to about this size."""
 
 _OUTCOMES = {200: "ok", 304: "ok", 404: "declined", 503: "unavailable"}
+_ON_ITS_WAY = "Its content or a file has yet to reach this site. The writer has it."
 _Read = asyncio.Future[Copy[Finished]]
 
 
@@ -82,6 +84,7 @@ class Connections:
         self.open: set[Connection] = set()
         self.quick = front.answers_as_usual
         """Whether plain reads are answered without aiohttp."""
+        self.impatient = f"\r\n{marks.IMPATIENT}: {front.site}\r\n".lower().encode()
         self.closing = False
         self.openings: dict[int, bytes] = {}
         self.second_ends = 0.0
@@ -203,8 +206,14 @@ class Connection(Metered):
             self._refuse(Unavailable, OVERLOADED)
             return False
 
+        def give_up() -> None:
+            if self._checking is checking:
+                self._refuse(Unavailable, _ON_ITS_WAY)
+
         def loaded(read: _Read) -> None:
             live.end()
+            if self._checking is not checking:  # The request in hand may be a later one, for another key.
+                return
             if isinstance(error := read.exception(), NotFound | Unavailable):
                 self._refuse(type(error), str(error))
             elif error or not isinstance(read.result().value, bytes):
@@ -212,8 +221,10 @@ class Connection(Metered):
             else:
                 self._answer(read.result())
 
-        live, shared = limiter.live(), self._reader.has_next_read(key, form := self._checking[1])
-        self._reader.refresh(key, form).add_done_callback(loaded)
+        data, form, *_ = checking = self._checking
+        live, shared = limiter.live(), self._reader.has_next_read(key, form)
+        on_wait = give_up if self._shared.impatient in data.lower() else None
+        self._reader.refresh(key, form, on_wait).add_done_callback(loaded)
         return not shared
 
     def _hand_over(self, read: _Read | None) -> None:

@@ -155,6 +155,8 @@ class Front(ABC):
             return web.Response(body=prometheus_client.generate_latest(), headers={"Content-Type": content_type})
         if "prompt" in request.query and self.turns.is_starved:
             raise Problem(503, "This process is being kept from running. Its machine is overloaded, or swapping.")
+        if "prompt" in request.query and self.guard.reader.giving_way.is_due():
+            raise Problem(503, "Its database is slow and trails the writer's. Reads would keep it from catching up.")
         if asked == "serving":  # Held keys need no store but the cache, so this stays true when a database dies.
             if not (self.guard.readable() and self.guard.filled()):
                 raise Problem(503, f"{self.site} is cut off or has not rejoined, or this process is starting.")

@@ -70,6 +70,7 @@ class Filler:
         self.is_warm = False
         """It holds most of its share. One that has only lost patience would send its reads on to a failing store."""
         self._scanned = self._passed_over = 0
+        reader.giving_way.cells.add(share.cell)
         reader.freshness.favour(share.cell, Renewer(site, lease, reader.freshness, reader.loader, share.cell).confirm)
         site.tasks.spawn(self._watch())
         site.tasks.spawn(repeat(f"filling with keys of kind {kind}", self._pass, _BETWEEN_PASSES_S))
@@ -125,6 +126,8 @@ class Filler:
             yield drops, [head for head in heads if self._is_to_hold(head)]
             if keys_per_s:
                 await asyncio.sleep(len(heads) / keys_per_s - (clock.now() - began))
+                while self.filled and self._reader.giving_way.is_due():
+                    await asyncio.sleep(_AGAIN_S)
 
     def _is_to_hold(self, head: Head) -> bool:
         mine = head.key[0] == self._kind and self._share.has(head.key, len(self._stores.rows))

@@ -14,10 +14,11 @@ from siteswitch.guard.read.collected import expect_known
 from siteswitch.guard.read.doubts import HASH_BITS, UNCHECKED, Moment
 from siteswitch.guard.read.found import Found
 from siteswitch.guard.read.freshness import Freshness, Pointer
+from siteswitch.guard.read.giving_way import GivingWay
 from siteswitch.guard.read.held import Copy, Form, Held
 from siteswitch.guard.read.loading import Loader, Parts
 from siteswitch.guard.read.lost import LOST
-from siteswitch.guard.read.transit import Transit
+from siteswitch.guard.read.transit import ON_WAIT, Transit
 from siteswitch.protocol.keys import MAX_NAME_BYTES, Head, Key, Link, key_hash
 from siteswitch.protocol.versions import epoch_of
 from siteswitch.replication.evict import evict_if_possible
@@ -71,10 +72,12 @@ class Reader:
         counting.HELD_BYTES.set_function(lambda held=self.held: held.size)  # type: ignore[misc]
         self.freshness = Freshness(site, lease)
         self.loader, self._misses, self._transit = Loader(site, lease), Misses(site), Transit(site, lease.holder)
+        self.giving_way = GivingWay(site, lease.holder)
         self._notices = Batcher(site.tasks, self._post, at_once=1, linger_s=_NOTICE_S * len(site.stores.caches))
         self._lost_links = [Batcher(site.tasks, self._are_lost, at_once=2, size=200) for _ in site.stores.rows]
         self._reads: dict[tuple[Key, Form[Any]], asyncio.Future[Copy[Any]]] = {}
         self._next_reads: dict[tuple[Key, Form[Any]], asyncio.Future[Copy[Any]]] = {}
+        self._impatient: dict[asyncio.Future[Copy[Any]], list[Callable[[], None]]] = {}
         lease.on_deletes = self.held.drop
 
     async def read(self, key: Key, form: Form[T], *, filling: bool = False) -> T:
@@ -100,18 +103,29 @@ class Reader:
     def has_next_read(self, key: Key, form: Form[Any]) -> bool:
         return (key, form) in self._next_reads
 
-    def refresh(self, key: Key, form: Form[T]) -> asyncio.Future[Copy[T]]:
-        """The key's current copy, by a read that has not begun. All who find a busy key edited share one or two."""
+    def refresh(self, key: Key, form: Form[T], on_wait: Callable[[], None] | None = None) -> asyncio.Future[Copy[T]]:
+        """The key's current copy, by a read that has not begun. All who find a busy key edited share one or two.
+
+        `on_wait` is called, once, if the read has to wait for a body that is on its way to the standby.
+        """
         if not (next_read := self._next_reads.get((key, form))):
             next_read = self._next_reads[key, form] = asyncio.get_running_loop().create_future()
             next_read.add_done_callback(asyncio.Future.exception)  # All who waited for it may have gone.
             self._tasks.spawn(self._refresh(key, form, next_read))
+        if on_wait:
+            self._impatient.setdefault(next_read, []).append(on_wait)
         return next_read
+
+    def _tell_the_impatient(self, read: asyncio.Future[Copy[Any]]) -> None:
+        for on_wait in self._impatient.pop(read, ()):
+            on_wait()
 
     async def _refresh(self, key: Key, form: Form[T], read: asyncio.Future[Copy[T]]) -> None:
         if earlier := self._reads.get((key, form)):
             await asyncio.wait([earlier], timeout=_EARLIER_S)
         self._reads[key, form] = self._next_reads.pop((key, form))
+        if read in self._impatient:
+            ON_WAIT.set(partial(self._tell_the_impatient, read))
         try:
             if not (earlier and (copy := self.held.peek(key, form)) and await self._is_confirmed(copy)):
                 copy = await self._try(key, partial(self._copy, key, form, self.held.drops, False))
@@ -119,6 +133,7 @@ class Reader:
         except Exception as error:
             read.set_exception(error)
         finally:
+            self._impatient.pop(read, None)
             if not read.done():
                 read.set_exception(Unavailable("The read was broken off."))
             if self._reads.get((key, form)) is read:

@@ -5,6 +5,7 @@ Each store is copied by itself, so a row often arrives a few tenths of a second 
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from contextvars import ContextVar
 from typing import TypeVar
 
 from siteswitch.protocol.journal import Lane
@@ -21,6 +22,8 @@ _LAGGING_S = 3.0
 """After a wait in vain no read waits, since each would tie up a connection for a second. One trial at a time waits in
 the background instead, so a lag that goes on delays only the first reads."""
 _BUSY_S = 1.0
+ON_WAIT = ContextVar[Callable[[], None]]("on_wait", default=lambda: None)
+"""Tells those of a read's clients that would rather ask the writer. The read goes on for the others."""
 
 
 class Transit:
@@ -55,6 +58,7 @@ class Transit:
         for pause_s in _PAUSES_S:
             if not self._is_due(version) or (clock.now() < self._lagging_until and not trial):
                 return None
+            ON_WAIT.get()()
             await asyncio.sleep(pause_s)
             if found := await look():
                 return found
