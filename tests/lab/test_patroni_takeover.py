@@ -19,19 +19,35 @@ import pytest
 
 from siteswitch_lab.binaries import prefix, program
 from siteswitch_lab.lifecycle import free_block
-from siteswitch_lab.servers.patroni_takeover import DETECTION_SECONDS, Suspicion
+from siteswitch_lab.servers.patroni_takeover import DETECTION_SECONDS, Processors, Suspicion
 from siteswitch_lab.servers.postgres import unprivileged
 
 pytestmark = pytest.mark.unrepaired
 
 SCRIPT = Path(__file__).parents[2] / "deploy" / "patroni_takeover.py"
 WAITS, LEADS = "waits to compare logs", "promoted self"
+MADE_UP_TIMES = """
+import collections, json, pathlib, runpy, sys, time, types, psutil
+sys.argv, totals, counted_at = sys.argv[1:], collections.Counter(), time.monotonic()
+
+def cpu_times():
+    global counted_at
+    seconds, counted_at, path = time.monotonic() - counted_at, time.monotonic(), pathlib.Path(sys.argv[1] + ".cores")
+    cores = json.loads(path.read_text()) if path.exists() else {}
+    totals.update({kind: cores[kind] * seconds for kind in cores})
+    return types.SimpleNamespace(**{kind: totals[kind] for kind in psutil_times._fields})
+
+psutil_times, psutil.cpu_times = psutil.cpu_times(), cpu_times
+runpy.run_path(sys.argv[0], run_name="__main__")
+"""
+"""Runs a script with the kernel's counters replaced, since nothing on one machine can have its time stolen."""
 
 
 class Cluster:
     """Each node reaches the other through a link that passes on only `allowance` bytes of each stream."""
 
-    def __init__(self, folder, ports):
+    def __init__(self, folder, ports, before_script=()):
+        self.before_script = before_script
         self.folder, self.allowance, self._processes = folder, float("inf"), {}
         self.host = "127.{}.{}.2".format(*free_block())  # No outgoing connection takes a port of this address.
         self.ports = {name: ports() for name in ("etcd", "peer", "a-link", "b-link", "a", "b", "a-api", "b-api")}
@@ -77,7 +93,12 @@ class Cluster:
             },
         }
         (self.folder / f"{name}.yml").write_text(json.dumps(settings))
-        self.run(name, *unprivileged(sys.executable, "-P", str(SCRIPT), f"{name}.yml"))
+        self.run(name, *unprivileged(sys.executable, "-P", *self.before_script, str(SCRIPT), f"{name}.yml"))
+
+    def spend(self, name, **cores):
+        """From now on, for a node that was started with `MADE_UP_TIMES`."""
+        (written := self.folder / "cores").write_text(json.dumps(cores))
+        written.rename(self.folder / f"{name}.yml.cores")
 
     def freeze(self, name):
         psutil.Process(self._processes[name].pid).suspend()
@@ -179,10 +200,10 @@ class Cluster:
 
 
 @pytest.fixture
-async def cluster(unused_tcp_port_factory):
+async def cluster(unused_tcp_port_factory, request):
     """`a` leads, and `b` has not been started."""
     with tempfile.TemporaryDirectory() as folder:  # The path of a socket must be short.
-        cluster = Cluster(Path(folder), unused_tcp_port_factory)
+        cluster = Cluster(Path(folder), unused_tcp_port_factory, getattr(request, "param", ()))
         cluster.listeners = {
             name: await asyncio.start_server(partial(cluster.link, name), cluster.host, cluster.ports[f"{name}-link"])
             for name in "ab"
@@ -250,6 +271,39 @@ def test_a_silent_or_crawling_peer_is_given_up_and_one_with_short_pauses_is_not(
     assert is_given_up("....+" * 4)
     assert not is_given_up("+++......+++")
     assert not is_given_up("....++" * 1000)
+
+
+def test_only_a_starved_machine_is_relieved_and_only_by_a_healthy_one_with_room():
+    assert Processors(busy=0.8, stolen=2.7, spare=0.5).is_starved
+    assert not Processors(busy=3.9, stolen=0.1, spare=0).is_starved
+    assert Processors(busy=0.7, stolen=0.1, spare=3.2).can_relieve(1)
+    assert not Processors(busy=2.4, stolen=0.1, spare=1.5).can_relieve(1)
+    assert not Processors(busy=0.7, stolen=1, spare=2.3).can_relieve(1)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("cluster", [("-c", MADE_UP_TIMES)], indirect=True, ids=[""])
+async def test_a_starved_primary_is_relieved_once_its_replica_has_room_and_no_long_work_would_be_lost(cluster):
+    async def stays():
+        await cluster.until_logged("b", "no action", times=cluster.log("b").count("no action") + 6)
+        assert "takes over" not in cluster.log("b")
+
+    await cluster.pair()
+    await cluster.ask("a", "PATCH", "config", {"starved_seconds": 2})
+    async with Writers(cluster) as writers:
+        cluster.spend("a", user=0.8, steal=2.7, idle=0.5)
+        cluster.spend("b", user=3, idle=1)
+        loading = asyncio.create_task(cluster.sql("a", "SELECT pg_sleep(600)"))
+        await cluster.until("a", "SELECT count(*) FROM pg_stat_activity WHERE xact_start < now() - interval '11 s'")
+        await stays()
+        cluster.spend("b", user=0.5, idle=3.5)
+        await stays()
+        loading.cancel()
+        await writers.until_acknowledged("b")
+        assert "a is on a starved machine" in cluster.log("b")
+        await cluster.until("b", "SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'sync'")
+        await writers.expect_all_at("b")
+        assert "takes over" not in cluster.log("a")
 
 
 async def test_a_replica_with_every_commit_takes_over_at_once(cluster):

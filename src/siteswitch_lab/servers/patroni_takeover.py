@@ -1,8 +1,10 @@
-"""Runs the installed Patroni with two more rules. Run `python patroni_takeover.py CONFIG` in place of `patroni`.
+"""Runs the installed Patroni with three more rules. Run `python patroni_takeover.py CONFIG` in place of `patroni`.
 
 1. A node leads only on evidence that it has every acknowledged commit. Patroni goes by a node's name, but a server
    that has restarted may be on an old disk.
 2. A peer that is silent for `detection_seconds` is given up: the replica takes over, or the primary goes on alone.
+3. A primary whose host has kept most of its processors' time for `starved_seconds` is given up too, if its replica's
+   machine is healthy and has room for its work.
 
 Patroni's /sync key is the arbiter. A node changes it, by compare-and-set, both before it is promoted and before it
 stops waiting for its replica. So only one of the two happens, and a wrong suspicion loses nothing: the old primary can
@@ -19,10 +21,12 @@ import socket
 import sys
 import threading
 import time
+from collections import deque
 from typing import Any, NamedTuple
 from urllib.parse import urlsplit
 
 import patroni.__main__  # type: ignore[import-untyped]
+import psutil
 from patroni import global_config, psycopg
 from patroni.dcs import Cluster  # type: ignore[import-untyped]
 from patroni.dcs.etcd3 import Etcd3  # type: ignore[import-untyped]
@@ -36,6 +40,17 @@ import patroni.ha  # type: ignore[import-untyped]
 log = logging.getLogger("patroni.takeover")
 DETECTION_SECONDS = 0.7
 """The default of `detection_seconds`, which is read from Patroni's dynamic configuration."""
+STARVED_SECONDS = 30.0
+"""The default of `starved_seconds`, which is read likewise. With 0, no primary is given up for its stolen time."""
+_STARVED, _HEALTHY = 0.6, 0.15
+"""Shares of a machine's time that its host has stolen."""
+_ROOM = 2.0
+"""A starved primary does less than it is asked to, so the replica must have so many times its cores to spare."""
+_SETTLED = 4
+"""So many times `starved_seconds` pass between a server's start and its relieving a primary. A primary that is given
+up restarts, so two nodes cannot change places more often."""
+_LONG_WORK = """SELECT count(*) FROM pg_stat_activity WHERE backend_type = 'client backend'
+                AND xact_start < now() - interval '10 s'"""
 _TICK_S = 0.1
 _CALM_S = 2.0
 """A replica is not made synchronous again until it has been above suspicion for this long."""
@@ -65,6 +80,42 @@ class Suspicion:
         limit = max(1, round(limit_s / _TICK_S))
         self._ticks = min(max(self._ticks + (-2 if answered else 3 if refused else 1), 0), limit + 2)
         return self._ticks >= limit
+
+
+class Processors(NamedTuple):
+    """How a machine's time was spent, in cores."""
+
+    busy: float
+    stolen: float
+    spare: float
+
+    @property
+    def is_starved(self) -> bool:
+        """Not merely overloaded, which its replica would be too."""
+        return self.stolen > _STARVED * sum(self)
+
+    def can_relieve(self, busy: float) -> bool:
+        return self.stolen < _HEALTHY * sum(self) and self.spare >= _ROOM * busy
+
+
+class _Meter:
+    def __init__(self) -> None:
+        self._samples: deque[tuple[float, Processors]] = deque()
+        self.lately: Processors | None = None
+        """None until it has watched for long enough."""
+
+    def tick(self, span_s: float) -> None:
+        now, samples = time.monotonic(), self._samples
+        if samples and now - samples[-1][0] < 1:
+            return
+        times = psutil.cpu_times()
+        busy = times.user + times.nice + times.system + times.irq + times.softirq
+        samples.append((now, total := Processors(busy, times.steal, times.idle + times.iowait)))
+        while len(samples) > 1 and now - samples[1][0] >= span_s:
+            samples.popleft()
+        then, before = samples[0]
+        spent = (after - earlier for after, earlier in zip(total, before, strict=True))
+        self.lately = Processors(*(seconds / (now - then) for seconds in spent)) if 0 < span_s <= now - then else None
 
 
 class _Peer(threading.Thread):
@@ -122,6 +173,9 @@ class Ha(patroni.ha.Ha):  # type: ignore[misc]
         self._name = self.state_handler.name
         self._peers: dict[str, _Peer] = {}
         self._takeovers: list[float] = []
+        self._meter, self._long_work_at = _Meter(), -math.inf
+        self._starved: float | None = None
+        """The cores that this primary is using, while it asks to be relieved."""
         self._forget(None)
         threading.Thread(target=self._keep_watch, daemon=True).start()
 
@@ -136,7 +190,7 @@ class Ha(patroni.ha.Ha):  # type: ignore[misc]
         self._server, self._server_seen_at = server, time.monotonic()
         self._goal: tuple[str, _Position] | None = None
         self._caught_up_with = ""
-        self._replayed = False
+        self._replayed, self._starved = False, None
         self._ordered_at: object = None
         """The version of /sync at which an operator named this node as candidate."""
 
@@ -202,6 +256,8 @@ class Ha(patroni.ha.Ha):  # type: ignore[misc]
                 tags |= _NOSYNC  # A replica that is called synchronous can take over.
             if is_same_server and self._replayed and self.cluster.is_unlocked() and not self._async_executor.busy:
                 tags["log_replayed"] = True  # The position that it reports is final, and no promotion is under way.
+        if self._starved is not None and self.is_leader():
+            tags["starved"] = self._starved
         return tags
 
     def update_lock(self, update_status: bool = False) -> Any:
@@ -244,14 +300,33 @@ class Ha(patroni.ha.Ha):  # type: ignore[misc]
         """A restart or a switchover that an operator has begun is left to Patroni."""
         cluster = self.cluster
         peer = self._peers.get(cluster.leader.name) if cluster.leader else None
-        if not (peer and peer.suspected) or cluster.leader.member.state == PostgresqlState.RESTARTING:
+        if (
+            not (peer and (peer.suspected or self._can_relieve()))
+            or cluster.leader.member.state == PostgresqlState.RESTARTING
+        ):
             return False
         return self._has_every_commit() and not (cluster.failover and not cluster.failover.scheduled_at)
+
+    def _can_relieve(self) -> bool:
+        busy, own = self.cluster.leader.member.tags.get("starved"), self._meter.lately
+        is_settled = time.monotonic() - self._server_seen_at > _SETTLED * _starved_s()
+        return busy is not None and own is not None and is_settled and own.can_relieve(busy)
+
+    def _ask_for_relief(self) -> None:
+        """Not while a long transaction, such as a bulk load or a migration, would be lost."""
+        own, busy = self._meter.lately, None
+        if own and own.is_starved:
+            if self.state_handler.query(_LONG_WORK)[0][0]:
+                self._long_work_at = time.monotonic()
+            if time.monotonic() - self._long_work_at > _starved_s():
+                busy = math.ceil(2 * own.busy) / 2
+        self._starved = busy
 
     def _take_over(self) -> bool:
         if not self.dcs.write_sync_state(self._name, None, 0, version=self.cluster.sync.version):
             return False
-        log.warning("%s does not answer, so this replica takes over.", self.cluster.leader.name)
+        why = "is on a starved machine" if self._can_relieve() else "does not answer"
+        log.warning("%s %s, so this replica takes over.", self.cluster.leader.name, why)
         self._takeovers = [*self._takeovers[-9:], time.monotonic()]
         self.dcs.take_leader()
         self.load_cluster_from_dcs()
@@ -275,6 +350,7 @@ class Ha(patroni.ha.Ha):  # type: ignore[misc]
             log.warning("%s has taken over.", cluster.sync.leader)
             self.demote("immediate")
         else:
+            self._ask_for_relief()
             since = time.monotonic() - _CALM_S
             suspects = {name for name, peer in self._peers.items() if peer.suspected_at > since}
             self.cluster = _with(cluster, members=[_nosync(m) if m.name in suspects else m for m in cluster.members])
@@ -314,6 +390,7 @@ class Ha(patroni.ha.Ha):  # type: ignore[misc]
             peer.wanted = logins.get(name) == peer.login
         kept = {name: peer for name, peer in self._peers.items() if peer.wanted}
         self._peers = {name: kept.get(name) or _Peer(login) for name, login in logins.items()}
+        self._meter.tick(_starved_s())
         limit_s = float(global_config.get("detection_seconds") or DETECTION_SECONDS)
         flips = sum(at > time.monotonic() - _FLIPS_WITHIN_S for at in self._takeovers)
         for name, peer in self._peers.items():
@@ -322,6 +399,11 @@ class Ha(patroni.ha.Ha):  # type: ignore[misc]
                 self.wakeup()
         if self._should_take_over() or self.state_handler.state == PostgresqlState.RESTARTING:
             self.wakeup()  # To take over, or to tell the replica of the restart in time.
+
+
+def _starved_s() -> float:
+    seconds = global_config.get("starved_seconds")
+    return STARVED_SECONDS if seconds is None else float(seconds)
 
 
 def _login(url: str, account: dict[str, Any]) -> dict[str, Any]:
