@@ -6,6 +6,7 @@ from functools import partial
 import pytest
 
 from siteswitch.protocol.operations import Failover, Switch
+from siteswitch.runtime import clock
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
 
@@ -67,3 +68,31 @@ def test_a_failover_passes_over_a_slow_auditor():
 
 def test_a_sites_only_auditor_keeps_its_work_however_slow():
     assert run_script(partial(beside_slow_auditors, ["east-auditor-0"], partial(switch, 5)), Layout()).offences == []
+
+
+async def on_starved_machines(shares, resting, world, clients, faults, operator):
+    def machine_ticks():
+        place, _, number = world.loop.current.name.split("-")
+        return round(100 * world.loop.now * shares[int(number)] * (place == "west")), round(100 * world.loop.now)
+
+    def idle():
+        return [number for number in range(3) if not world.services[f"west-auditor-{number}"]._running]
+
+    clock.machine_ticks = machine_ticks  # The script has a process of its own.
+    await asyncio.sleep(36)
+    assert idle() == resting
+    if resting:  # An idle machine has little stolen.
+        shares[0] = 0
+    await beside_slow_auditors([], partial(switch, 0.4), world, clients, faults, operator)
+    assert idle() == resting
+    for name in ("west-auditor-1", "west-auditor-2") if resting else ():
+        world.kill(name)
+    await asyncio.sleep(4)
+    assert world.services["west-auditor-0"]._running
+    for name in ("west-auditor-1", "west-auditor-2") if resting else ():
+        world.start(name)
+
+
+@pytest.mark.parametrize(("shares", "resting"), [([0.7, 0.1, 0.1], [0]), ([0.7, 0.5, 0.7], [])])
+def test_a_starved_auditor_leaves_its_work_only_to_a_healthy_one_and_only_while_that_answers(shares, resting):
+    assert run_script(partial(on_starved_machines, shares, resting), CELLS).offences == []

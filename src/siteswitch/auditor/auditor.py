@@ -252,7 +252,9 @@ class Auditor:
         if any(lane.is_trailing for lane in self._lanes):
             self._site.trailed_at = clock.now()
         mine = dict.fromkeys(
-            duty for duty in self._mine() if (duty.while_fenced or not fenced) and not (duty.stands_aside and aside)
+            duty
+            for duty in ([] if clock.now() < self._site.rests_until else self._mine())
+            if (duty.while_fenced or not fenced) and not (duty.stands_aside and aside)
         )
         for duty in [duty for duty in self._running if duty not in mine]:
             self._running.pop(duty).cancel()

@@ -1,13 +1,13 @@
-"""An auditor that is crawling declines its calls. Callers then pass over it, and the next auditor takes its duties."""
+"""An auditor that is crawling or starved declines its calls. Callers pass over it, and the next takes its duties."""
 
 import math
 from typing import Any
 
 from siteswitch.network.calls import Declined, Handler
 from siteswitch.protocol.messages import Call
-from siteswitch.protocol.messages.auditors import Ping, StandAside
+from siteswitch.protocol.messages.auditors import IsHealthy, Ping, StandAside
 from siteswitch.runtime import clock
-from siteswitch.runtime.crawling import Stalls
+from siteswitch.runtime.crawling import Stalls, Theft
 from siteswitch.runtime.retry import repeat
 from siteswitch.site import Site
 from siteswitch.site.auditors import in_turn
@@ -15,25 +15,48 @@ from siteswitch.site.auditors import in_turn
 _ASKED = 2
 _ANSWER_S = 1.5
 _RELIEVED_S = 3.0
+_STARVED, _HEALTHY = 0.6, 0.3
+"""Shares of a machine's time that its host has stolen."""
+_REST_S = 600.0
+"""An idle machine has little stolen, and each move begins a cell's comparison again. So the work stays away so long."""
+
+
+class _Relief:
+    """It declines only while another auditor answers."""
+
+    def __init__(self, site: Site, others: list[str]) -> None:
+        self._site, self._others, self.stalls, self.theft = site, others, Stalls(), Theft()
+        self._relieved_until = self._rests_until = -math.inf
+
+    @property
+    def declines(self) -> bool:
+        now = clock.now()
+        return now < self._relieved_until and (self.stalls.is_crawling or now < self._rests_until)
+
+    async def seek(self) -> None:
+        ask, resting = self._site.journal.ask, clock.now() < self._rests_until
+        if self.theft.share > _STARVED and not resting:
+            healthy = await ask(IsHealthy(), _ANSWER_S, nodes=self._others)
+            # The work falls to the first that does not decline, so that one must be the healthy one.
+            if next((healthy[other] for other in self._others if other in healthy), False):
+                self._rests_until = clock.now() + _REST_S
+        if (resting or self.stalls.has_stalled) and await ask(Ping(), _ANSWER_S, bool, self._others):
+            self._relieved_until = clock.now() + _RELIEVED_S
+            self._site.rests_until = min(self._relieved_until, self._rests_until)
 
 
 def declining(handler: Handler, site: Site, name: str) -> Handler:
-    """It declines only while another auditor answers."""
-    everyone, stalls, relieved_until = in_turn(site.config, site.name), Stalls(), -math.inf
+    everyone = in_turn(site.config, site.name)
     if name not in everyone or len(everyone) == 1:
         return handler
-    others = in_turn(site.config, site.name, everyone.index(name))[1 : 1 + _ASKED]
-
-    async def seek_relief() -> None:
-        nonlocal relieved_until
-        if stalls.has_stalled and await site.journal.ask(Ping(), _ANSWER_S, bool, others):
-            relieved_until = clock.now() + _RELIEVED_S
+    relief = _Relief(site, in_turn(site.config, site.name, everyone.index(name))[1 : 1 + _ASKED])
 
     async def handle(call: Call[Any]) -> Any:
-        if clock.now() < relieved_until and stalls.is_crawling and not isinstance(call, StandAside):
+        if relief.declines and not isinstance(call, StandAside):
             raise Declined("it gets hardly any time to run")
-        return await handler(call)
+        return relief.theft.share < _HEALTHY if isinstance(call, IsHealthy) else await handler(call)
 
-    site.tasks.spawn(stalls.run())
-    site.tasks.spawn(repeat("looking for a quicker auditor", seek_relief, 0.3))
+    site.tasks.spawn(relief.stalls.run())
+    site.tasks.spawn(relief.theft.run())
+    site.tasks.spawn(repeat("looking for a quicker auditor", relief.seek, 0.3))
     return handle

@@ -25,6 +25,7 @@ from siteswitch.network.rotation import reload_on_hangup
 from siteswitch.node.answering import describing, probing
 from siteswitch.node.services import SERVICES, Service
 from siteswitch.runtime import metrics
+from siteswitch.runtime.crawling import log_long_turns
 from siteswitch.scribe.scribe import Scribe
 from siteswitch.site.wiring import open_site
 
@@ -59,6 +60,8 @@ async def _serve(config: Config, name: str, data_dir: Path) -> None:
     if role != "keeper":
         async with open_site(config, place) as site:
             service = SERVICES[role](site, name)
+            if role == "scribe":
+                site.tasks.spawn(log_long_turns())
             await _host(config, node, service, probing(service.handle, site, name))
         return
     data_dir.mkdir(mode=0o700, parents=True, exist_ok=True)

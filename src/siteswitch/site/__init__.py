@@ -35,6 +35,8 @@ class Site:
     """When this process was last at work on a repair."""
     checked: dict[tuple[int, Lane, int], Checked] = field(default_factory=dict)
     """By cell, lane and slice, from this process's followers. It outlasts them, which stop for a failover."""
+    rests_until: float = -math.inf
+    """This process's machine is starved, and another auditor has its duties."""
     trailed_at: float = -math.inf
     """When one of its followers was last seconds behind the other site."""
 

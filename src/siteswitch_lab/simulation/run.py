@@ -132,6 +132,7 @@ def _run(layout: Layout | None, script: Script, verbosity: int, seed: int) -> Ou
     logging.basicConfig(level=logging.INFO, handlers=[events], force=True)
     sys.set_asyncgen_hooks(finalizer=lambda generator: _kept.append(loop.create_task(generator.aclose())))
     clock.now, clock.processor_s, time.time = loop.time, lambda: 0.0, lambda: loop.now
+    clock.machine_ticks = lambda: (0, 0)
     story = _story(loop, events, seed, layout, script)
     _kept.append(loop)
     try:

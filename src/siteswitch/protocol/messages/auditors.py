@@ -12,6 +12,10 @@ class Ping(Call[list[str]]):
     """The reply names the operations that a controller is running, or the duties that an auditor sees to."""
 
 
+class IsHealthy(Call[bool]):
+    """Asks an auditor whether its machine is fit to take a starved one's work."""
+
+
 class StandAside(Call[None]):
     """Asks an auditor to sweep nothing for a moment, and to leave the copying to a switch."""
 
