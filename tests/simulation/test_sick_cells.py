@@ -3,11 +3,14 @@
 import asyncio
 import copy
 import itertools
+import random
 from functools import partial
 
 import pytest
 
+from siteswitch.protocol.messages.recovery import Share
 from siteswitch.protocol.operations import Switch
+from siteswitch.recovery.drain import Drain
 from siteswitch.stores.base import NodeSilent, StoreError
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
@@ -29,6 +32,10 @@ async def switch_under_load(clients, operator):
     writing.cancel()
     await asyncio.wait(attempts)
     return switch
+
+
+def copied(parts):
+    return {name: copy.copy(part) for name, part in parts.items()}
 
 
 def at_west_auditors(world, label, fault):
@@ -114,7 +121,7 @@ async def restore_while_out_of_sight(world, clients, faults, operator):
     blobs, backups = world.storage.sites["west"].bodies["blobs"], []
 
     def back_up():
-        backups.append({name: copy.copy(part) for name, part in vars(blobs).items()})
+        backups.append(copied(vars(blobs)))
 
     async def write_before_the_fence():
         while not backups:
@@ -139,6 +146,57 @@ async def restore_while_out_of_sight(world, clients, faults, operator):
 
 def test_what_a_store_lost_while_it_was_out_of_sight_is_copied_again_before_the_switch_opens():
     assert run_script(restore_while_out_of_sight, Layout(), 0).offences == []
+
+
+async def restore_at_the_fence(seed, world, clients, faults, operator):
+    """To a backup that is at most a second old, and perhaps so quickly that only one share's work meets the outage."""
+    faults.loses_data, dice, backups, fenced = True, random.Random(seed), [], asyncio.Event()
+    west, role = world.storage.sites["west"], dice.choice(["blobs", "content"])
+
+    async def back_up():
+        while not fenced.is_set():
+            backups.append(copied(vars(west.bodies[role])))
+            await asyncio.sleep(0.15)
+
+    async def restore():
+        await fenced.wait()
+        await asyncio.sleep(dice.uniform(0, 0.09))
+        for _ in range(dice.choice([1, 1, 2])):
+            if operator.writer == "east":
+                with faults._down(west.servers[role]):
+                    await asyncio.sleep(dice.choice([0.15, 0.3, 0.8, 2]))
+                    vars(west.bodies[role]).update(copied(dice.choice(backups[-8:])))
+                await asyncio.sleep(dice.uniform(0, 0.05))
+
+    await asyncio.sleep(3)
+    world.events.tripwires["Yield"] = fenced.set
+    tasks = [asyncio.create_task(back_up()), asyncio.create_task(restore())]
+    await switch_under_load(clients, operator)
+    await asyncio.gather(*tasks)
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3, 8, 15])
+def test_every_share_that_uses_a_store_begins_again_when_one_finds_it_out_of_sight(seed):
+    assert run_script(partial(restore_at_the_fence, seed), Layout(shards=1 + seed % 2, auditors=2), 0).offences == []
+
+
+async def end_an_earlier_proof_late(world, clients, faults, operator):
+    async def reach():
+        site = world.services["west-auditor-0"]._site
+        drain, last = Drain(site, Share(0, 1), 0, None), site.journal.tip.last
+        await asyncio.sleep(1)
+        at_west_auditors(world, "blobs.beacon", lambda _: asyncio.sleep(0.2))
+        await drain.reach(last, final=False)
+        answers = [await drain.reach(last + 1_000_000, final=True) for _ in range(4)]
+        drain.tasks.cancel()
+        return answers
+
+    await asyncio.sleep(3)
+    assert not any(answer.done for answer in await world.ask("west-auditor-0", reach(), 10))
+
+
+def test_the_proof_of_an_earlier_round_does_not_stand_for_the_final_entry():
+    assert run_script(end_an_earlier_proof_late, Layout(), 0).offences == []
 
 
 async def fail_trials_by_turns(world, clients, faults, operator):

@@ -5,24 +5,25 @@ being alive. It reads entries before they are safe: an outcome is a fact about t
 An auditor runs it, or the new site's scribe if no auditor answers.
 
 Only evidence ends a switch: a database in a new life, or a body store whose watermark has fallen. A store that was just
-out of sight may have been restored, so its cell is proved again from the watermarks, after the fence as before it. The
-followers go on raising those during a drain, so that repeats only the last second or two of looking, and no copy.
+out of sight may have been restored, so every share that uses it is proved again from the watermarks, after the fence as
+before it. The scribe orders that, since only one of them may have noticed. The followers go on raising the watermarks
+during a drain, so only the last few seconds of looking are repeated, and no copy.
 """
 
 import asyncio
-import logging
 import math
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from dataclasses import dataclass, replace
 
+from siteswitch.config import BodyStore
 from siteswitch.protocol.journal import Intent, Lane, Store, whole_through
 from siteswitch.protocol.ledger import Batch, Ledger
 from siteswitch.protocol.messages.moves import Amount, Reach, Reached
 from siteswitch.protocol.messages.recovery import Share
 from siteswitch.protocol.messages.transfers import Copied
 from siteswitch.protocol.naming import shard_name
-from siteswitch.protocol.trust import Trust
+from siteswitch.protocol.trust import Silent, Trust
 from siteswitch.protocol.versions import Version
 from siteswitch.replication.applier import Applier
 from siteswitch.replication.backlog import Backlogs
@@ -36,7 +37,6 @@ from siteswitch.site import Site
 from siteswitch.stores.base import StoreError
 from siteswitch.stores.cell import Cell
 
-log = logging.getLogger(__name__)
 ANSWER_S = 0.25
 """`Reach` is answered in this time, whether or not the version has been reached."""
 _UNASKED_S = 4 * ANSWER_S
@@ -49,6 +49,9 @@ _PREFETCH_BEHIND = 1_000
 _SILENT_STORE_S = 20.0
 _OUT_OF_SIGHT_S = 3.0
 """After the fence, a store that has failed a look has so long to answer again. Writes are paused meanwhile."""
+_MAY_HAVE_LOST = "and may have lost writes that had been checked"
+_HINDSIGHT_S = 2.0
+"""Longer than any outage that a store's watch can miss, and the news of it."""
 _PROVED_S = 1.5
 """A final proof stands for so long while it is checked again. Or every cell's look would have to be quick at once."""
 
@@ -56,6 +59,8 @@ _PROVED_S = 1.5
 @dataclass(frozen=True)
 class _Doubt:
     why: str
+    stores: tuple[Store, ...] = ("rows",)
+    """Whoever uses these must begin again."""
     has_evidence: bool = True
 
 
@@ -68,16 +73,13 @@ class Drains:
 
     async def handle(self, call: Reach) -> Reached:
         name = call.operation, call.share
-        if name not in self._running:
-            self._running[name] = Drain(self._site, call.share)
+        if not (drain := self._running.get(name)):
             self._site.tasks.spawn(self._drop_once_unasked(name))
-        drain = self._running[name]
-        reached = await drain.reach(call.version, final=call.final)
-        if (doubt := drain.doubt) and not (call.final and doubt.has_evidence) and self._running.get(name) is drain:
-            log.warning("draining again: %s", doubt.why)
-            drain.tasks.cancel()
-            self._running[name] = Drain(self._site, call.share, doubt.why)
-        return reached
+        if not drain or drain.attempt < call.attempt:
+            self._running[name] = Drain(self._site, call.share, call.attempt, drain)
+            if drain:
+                drain.tasks.cancel()
+        return await self._running[name].reach(call.version, final=call.final)
 
     async def _drop_once_unasked(self, name: tuple[str, Share]) -> None:
         try:
@@ -92,7 +94,9 @@ class DrainApplier(Applier):
 
     def __init__(self, site: Site, cell: Cell, life: str, marks: Mapping[Lane, Version], tasks: Tasks) -> None:
         super().__init__(site, cell, life, marks)
-        self.backlogs, self.verified = Backlogs(site, tasks, _POLL_S), Amount()
+        self.backlogs, self.verified = Backlogs(site, tasks, _POLL_S, self._note_failure), Amount()
+        self._tasks, self._probes = tasks, dict[BodyStore, asyncio.Task[None]]()
+        self.fell_silent: set[BodyStore] = set()
         self.refused = False
         """The database has refused a transaction. No later one may be applied then, and no proof holds."""
         self.waiting_for: Counter[str] = Counter()
@@ -103,9 +107,24 @@ class DrainApplier(Applier):
     def behind(self) -> int:
         return sum(len(batch.committed) + len(batch.transactions) for batch in self.pending.values())
 
-    def report(self, done: bool, doubt: str) -> Reached:
+    def report(self, done: bool, doubt: str, again: tuple[Store, ...] = ()) -> Reached:
         left = Amount.of(intent for batch in self.pending.values() for intent in batch.committed)
-        return Reached(done, doubt, self.verified, left, list(+self.waiting_for), self.slowest_s, self.failed_caches)
+        waiting_for = list(+self.waiting_for)
+        return Reached(done, doubt, self.verified, left, waiting_for, self.slowest_s, self.failed_caches, again)
+
+    @property
+    def is_probing(self) -> bool:
+        return any(not probe.done() for probe in self._probes.values())
+
+    def _note_failure(self, store: Copied) -> None:
+        """It may be one body's own, or the other site's. The store's watermark says whether the store was there."""
+
+        async def probe(store: BodyStore) -> None:
+            if isinstance(await watch.ask(self._cell, store, _SILENT_STORE_S), Silent):
+                self.fell_silent.add(store)
+
+        if store != "rows" and (store not in self._probes or self._probes[store].done()):
+            self._probes[store] = self._tasks.spawn(probe(store))
 
     async def _step(self, lane: Lane, work: Callable[[], Awaitable[object]]) -> None:
         self.waiting_for[lane] += 1
@@ -134,12 +153,16 @@ class DrainApplier(Applier):
 
 
 class Drain:
-    def __init__(self, site: Site, share: Share, earlier_doubt: str = "") -> None:
+    def __init__(self, site: Site, share: Share, attempt: int, earlier: "Drain | None") -> None:
         self._site, self._share, self._cell = site, share, site.stores.cells[share.cell]
-        self.tasks, self.asked_at = Tasks(), clock.now()
+        self.tasks, self.asked_at, self.attempt = Tasks(), clock.now(), attempt
         self.doubt: _Doubt | None = None
         """Once there is one, this drain proves nothing more."""
-        self._earlier_doubt, self._began_at, self._proved_at = earlier_doubt, clock.now(), -math.inf
+        self._earlier_doubt: _Doubt | None = (earlier.doubt or earlier._earlier_doubt) if earlier else None
+        self._began_at, self._proved_at = clock.now(), -math.inf
+        self._trusted: deque[tuple[float, Mapping[Lane, Version]]] = deque()
+        """The body stores' watermarks at each look, from the last that is old enough to begin again from."""
+        self._ceilings: Mapping[Lane, Version] = earlier._old_marks() if earlier else {}
         self._first_look: dict[Store, Trust] = {}
         """At the cell's stores, before anything was checked. The proof holds only for those incarnations."""
         self._applier: DrainApplier | None = None
@@ -148,6 +171,13 @@ class Drain:
         self._wanted: tuple[Version, bool] = 0, False
         self._proof: asyncio.Task[None] | None = None
         self._reading = self.tasks.spawn(repeat("draining", self._follow, 0))
+
+    def _old_marks(self) -> Mapping[Lane, Version]:
+        """A store's watch can miss a short outage, and then raises the watermark over whatever a restore has taken.
+        So a later attempt believes no watermark above one that was seen well before it was ordered."""
+        while len(self._trusted) > 1 and self._trusted[1][0] < clock.now() - _HINDSIGHT_S:
+            self._trusted.popleft()
+        return self._trusted[0][1] if self._trusted else self._ceilings
 
     async def reach(self, version: Version, *, final: bool) -> Reached:
         """A final proof is checked again at each call, since it may have to wait long for another cell's."""
@@ -166,12 +196,14 @@ class Drain:
         if ended:
             proof.result()
         if not self._applier:
-            is_gone = final and clock.now() - self._began_at > _OUT_OF_SIGHT_S
-            return Reached(False, self._earlier_doubt if is_gone else "", Amount(), Amount(), [], {}, set())
+            gone = self._earlier_doubt if final and clock.now() - self._began_at > _OUT_OF_SIGHT_S else None
+            return Reached(False, gone.why if gone else "", Amount(), Amount(), [], {}, set())
+        if silent := self._applier.fell_silent:
+            self.doubt = self.doubt or self._silence(*sorted(silent))
         if doubt := self.doubt:
-            return self._applier.report(False, doubt.why if doubt.has_evidence else "")
+            return self._applier.report(False, doubt.why, () if final and doubt.has_evidence else doubt.stores)
         stands = self._wanted == (version, True) and clock.now() - self._proved_at < _PROVED_S
-        return self._applier.report(ended or stands, "")
+        return self._applier.report((ended or stands) and not self._applier.is_probing, "")
 
     async def _prove(self, version: Version, final: bool) -> None:
         """Waits until every write that was known to be committed at this entry is here, and notes any doubt of that."""
@@ -194,16 +226,21 @@ class Drain:
 
     async def _look_again(self, applier: DrainApplier) -> _Doubt | None:
         """Why what has been checked may not be here any more."""
-        doubts = list[_Doubt]()
-        for store, trust in (await watch.look(self._site, self._cell, _SILENT_STORE_S)).items():
-            first = self._first_look[store]
-            if (store == "rows" and applier.refused) or not trust.continues(first):
-                fell = trust.through is not None and trust.through < (first.through or 0)
-                what = f"store for {store} {'went back' if fell else 'fell silent'}"
-                what = "database has restarted" if store == "rows" else what
-                why = f"{self._site.name}'s {what}, and may have lost writes that had been checked"
-                doubts.append(_Doubt(why, has_evidence=fell or store == "rows"))
-        return max(doubts, key=lambda doubt: doubt.has_evidence, default=None)
+        look, first = await watch.look(self._site, self._cell, _SILENT_STORE_S), self._first_look
+        if applier.refused or not look["rows"].continues(first["rows"]):
+            return _Doubt(f"{self._site.name}'s database has restarted, {_MAY_HAVE_LOST}")
+        changed = [store for store in self._cell.bodies if not look[store].continues(first[store])]
+        for store in changed:
+            if (through := look[store].through) is not None and through < (first[store].through or 0):
+                return _Doubt(f"{self._site.name}'s store for {store} went back, {_MAY_HAVE_LOST}", tuple(changed))
+        if changed:
+            return self._silence(*changed)
+        self._trusted.append((clock.now(), {store: look[store].through or 0 for store in self._cell.bodies}))
+        return None
+
+    def _silence(self, *stores: BodyStore) -> _Doubt:
+        why = f"{self._site.name}'s store for {stores[0]} fell silent, {_MAY_HAVE_LOST}"
+        return _Doubt(why, stores, has_evidence=False)
 
     async def _flaw(self) -> _Doubt | None:
         """The first share also answers for the adopted tables."""
@@ -219,7 +256,9 @@ class Drain:
         marks |= {store: look[store].through or 0 for store in self._cell.bodies}
         if any(trust.through is None for trust in look.values()) or whole_through(marks) < site.journal.tip.start:
             raise StoreError(f"the stores of {shard_name(self._cell.index)} are silent, or are being copied in full")
+        marks |= {lane: min(marks[lane], max(most, site.journal.tip.start)) for lane, most in self._ceilings.items()}
         self._first_look = look
+        self._trusted.append((clock.now(), {store: marks[store] for store in self._cell.bodies}))
         applier = DrainApplier(site, self._cell, look["rows"].state.incarnation, marks, self.tasks)
         applier.skip_checked(stored, site.journal.state)
         return applier

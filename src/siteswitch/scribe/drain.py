@@ -5,6 +5,7 @@ It touches no store unless no auditor answers, and then it drains that cell itse
 
 import asyncio
 import contextlib
+import logging
 import math
 
 from siteswitch.network.calls import Unreachable
@@ -17,7 +18,9 @@ from siteswitch.recovery.worker import Workers
 from siteswitch.runtime.tasks import Signal, Tasks
 from siteswitch.site import Site
 from siteswitch.site.auditors import Auditors
+from siteswitch.site.trials import parts_of
 
+log = logging.getLogger(__name__)
 _SILENT_S = 1.5
 _PATIENCE_S = 5.0
 """Before the fence, passing over an auditor that is only busy would cost more than waiting for it."""
@@ -34,6 +37,7 @@ class SiteDrain:
         self._answers: dict[Share, Reached] = {}
         """The latest of each."""
         self._unfinished = set(self._shares)
+        self._attempts = dict.fromkeys(self._shares, 0)
         self._asked, self._answered = Signal(), Signal()
         self.doubt = ""
         """Why the final entry cannot be reached."""
@@ -79,17 +83,30 @@ class SiteDrain:
         with contextlib.suppress(Unreachable):  # A frozen auditor must not be given the patience due to a busy one.
             await self._auditors.ask(share.turn, Ping(), _SILENT_S)
         while True:
-            wanted = self._wanted
-            answer = self._answers[share] = await self._ask(Reach(self._operation, share, *wanted))
-            if wanted != self._wanted:
+            answer = self._answers[share] = await self._ask(call := self._call(share))
+            if answer.again:
+                self._begin_again(share.cell, answer)
+                await asyncio.sleep(_AGAIN_S)
+            if call != self._call(share):
                 continue
             (self._unfinished.discard if answer.done else self._unfinished.add)(share)
-            self.doubt = self.doubt or (answer.doubt if wanted[1] else "")
+            self.doubt = self.doubt or (answer.doubt if call.final else "")
             self._answered.notify()
             if answer.done:
-                await self._asked.until(lambda: self._wanted != wanted, ANSWER_S)  # noqa: B023
-            elif answer.doubt:
-                await asyncio.sleep(_AGAIN_S)
+                await self._asked.until(lambda: self._call(share) != call, ANSWER_S)
+
+    def _call(self, share: Share) -> Reach:
+        return Reach(self._operation, share, *self._wanted, self._attempts[share])
+
+    def _begin_again(self, cell: int, answer: Reached) -> None:
+        """No proof counts that began before any share found its store out of sight."""
+        log.warning("draining again for cell %d: %s", cell, answer.doubt)
+        parts = parts_of(self._site.stores).values()
+        cells = {each for part in parts if part.store in answer.again and cell in part.indexes for each in part.indexes}
+        for share in (share for share in self._shares if share.cell in cells):
+            self._attempts[share] += 1
+            self._unfinished.add(share)
+        self._asked.notify()
 
     async def _ask(self, call: Reach) -> Reached:
         timeout_s = _PATIENCE_S if call.share in self._unfinished and not call.final else _SILENT_S

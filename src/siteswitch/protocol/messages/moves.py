@@ -5,7 +5,7 @@ from typing import Literal, Self
 
 from msgspec import Struct
 
-from siteswitch.protocol.journal import Entry, Hold, Intent
+from siteswitch.protocol.journal import Entry, Hold, Intent, Store
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.recovery import Share
 from siteswitch.protocol.operations import Switch
@@ -88,13 +88,15 @@ class Amount(Struct, frozen=True, array_like=True):
 class Reached(Struct, array_like=True):
     done: bool
     doubt: str
-    """Evidence that what was checked cannot be relied on. Unless the version is final, the drain has begun again."""
+    """Why what was checked cannot be relied on. It ends the switch, unless `again` names a store."""
     verified: Amount
     left: Amount
     """The writes that are known to have committed, and not to be here."""
     waiting_for: list[str]
     slowest_s: dict[str, float]
     failed_caches: set[str]
+    again: tuple[Store, ...] = ()
+    """Every share that uses one of these stores of the cell's must begin again."""
 
 
 class Reach(Call[Reached]):
@@ -104,6 +106,8 @@ class Reach(Call[Reached]):
     share: Share
     version: Version
     final: bool
+    attempt: int = 0
+    """What an earlier one has checked is forgotten."""
 
 
 class Prepared(Struct):

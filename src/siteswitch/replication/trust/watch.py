@@ -31,27 +31,32 @@ from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.site.notices import doubt_cell
 from siteswitch.site.ownership import take_into_history
-from siteswitch.stores.base import Rows, StoreError
+from siteswitch.stores.base import Busy, Rows, StoreError
 from siteswitch.stores.cell import Cell
 
 log = logging.getLogger(__name__)
 _ANSWER_S = 1.0
+_BUSY_S = 0.2
 _CLEARED_S = 5.0
 _NO_SCRIBE_S = 1.0
 _SITE = "site"
 
 
+async def ask(cell: Cell, store: BodyStore, timeout_s: float) -> Seen | Silent:
+    """A store that says it is busy is running, and is asked again."""
+    with contextlib.suppress(StoreError, TimeoutError):
+        async with asyncio.timeout(timeout_s):
+            while True:
+                with contextlib.suppress(Busy):
+                    return Seen(await stored_mark(cell, store))
+                await asyncio.sleep(_BUSY_S)
+    return Silent()
+
+
 async def look(site: Site, cell: Cell, timeout_s: float = _ANSWER_S) -> dict[Store, Trust]:
     """Ask each of the cell's stores, at either site. It raises if the database, which holds the states, is silent."""
-
-    async def ask(store: BodyStore) -> Seen | Silent:
-        with contextlib.suppress(StoreError, TimeoutError):
-            async with asyncio.timeout(timeout_s):
-                return Seen(await stored_mark(cell, store))
-        return Silent()
-
-    state = site.journal.state
-    record, answers = await asyncio.gather(cell.rows.record(), together(map(ask, cell.bodies)))
+    state, asking = site.journal.state, together(ask(cell, store, timeout_s) for store in cell.bodies)
+    record, answers = await asyncio.gather(cell.rows.record(), asking)
     checked = is_admitted(record, state, _site_of(site, cell), cell.index)
     seen: dict[Store, Seen | Silent] = {"rows": Seen(record.mark("rows")) if checked else Silent()}
     seen.update(zip(cell.bodies, answers, strict=True))
