@@ -70,7 +70,7 @@ def balancer(inventory: Inventory, site: str) -> str:
         for line in same:
             rule = re.fullmatch(r"(    use-server )(east|west)(-.*\n)", line)
             lines += [rule[1] + place + rule[3] for place in sites[rule[2]]] if rule else [line]
-    return "".join(lines)
+    return "".join(lines).replace("Siteswitch-Impatient east\n", f"Siteswitch-Impatient {site}\n")
 
 
 def _balancers_file(inventory: Inventory, serving: list[Machine]) -> str:
