@@ -24,6 +24,8 @@ A slow shard at the old site makes that about 4 s, as before. The command itself
 
 ## Handing its role to the replica: not built
 
+It was [built later](sick-machines.md#handing-over-a-primarys-role).
+
 Patroni's switchover loses no commit: the primary shuts down, and [the replica leads only on evidence](database-takeover.md) that it has them all. Deciding when is the hard part.
 The replica's probe reads no table and takes no lock, so a database with a long queue still answers it.
 

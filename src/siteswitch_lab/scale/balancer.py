@@ -37,7 +37,8 @@ _UNUSED_S = 2.0
 """It checks only the processes that it has lately had a use for."""
 _CONNECTIONS = 600
 """To each web process. With few, slow reads of cold files would hold them all, and the rest would queue here."""
-_OPENING = 8
+_OPENING = 24
+"""Enough for a process at the other site to take over the reads of one here in half a second."""
 _MAX_WAITING = 1_000
 _LENGTH = re.compile(rb"\r\nContent-Length: (\d+)", re.IGNORECASE)
 
