@@ -2,19 +2,24 @@
 
 import dataclasses
 import json
+import random
 import subprocess
 import sys
 import time
 from contextlib import ExitStack
+from functools import partial
+from unittest.mock import Mock
 
 import pytest
 
-from siteswitch_lab import seed
+from siteswitch_lab import inventory, seed
 from siteswitch_lab.judge import record
 from siteswitch_lab.judge.record import NO_VERSION, SEED, Call, RecordError, Step
+from siteswitch_lab.judge.trial import StuckError, Trial
 from siteswitch_lab.scale import archive, layout, loopback
-from siteswitch_lab.scale.course import OutOfTimeError, within
+from siteswitch_lab.scale.course import LIMITS_S, STEPS, Course, OutOfTimeError, within
 from siteswitch_lab.scale.power import Loopback
+from siteswitch_lab.scale.switches import TRIES, Switches, is_struck
 
 pytestmark = pytest.mark.bare
 
@@ -53,6 +58,52 @@ def test_an_archive_gives_back_every_call_as_it_was_and_above_all_the_wrong_answ
 def test_a_time_limit_ends_a_wait_that_has_no_deadline_of_its_own():
     with pytest.raises(OutOfTimeError), within(0.05):
         time.sleep(3600)
+
+
+def test_a_step_leaves_time_for_the_later_ones_and_the_last_reads_keep_theirs():
+    course = Course(2000, STEPS, 400_000, limits_s=LIMITS_S | {"all": 2000})
+    assert course.limit_s("emergency", 100, ["switches", "machines"]) == LIMITS_S["emergency"]
+    assert course.limit_s("emergency", 1000, ["switches", "machines"]) == 640
+    assert course.limit_s("machines", 1900, []) < 0
+    assert course.limit_s("closing", 1900, []) == LIMITS_S["closing"]
+
+
+def switches_that_end(monkeypatch, *endings):
+    monkeypatch.setattr(time, "sleep", lambda _: None)
+    steps = [Step("command", "switch", [], 0, 1, result={"outcome": e}) if isinstance(e, str) else e for e in endings]
+    trial = Mock(standby="west", command=Mock(side_effect=steps), dice=random.Random(0))
+    trial.require = partial(Trial.require, trial)
+    return Switches(trial)
+
+
+def test_every_try_of_a_switch_is_counted_also_one_that_a_time_limit_cuts_short(monkeypatch):
+    switches = switches_that_end(monkeypatch, "refused", "aborted", "done", OutOfTimeError())
+    switches.move("switches")
+    with pytest.raises(OutOfTimeError):
+        switches.move("switches")
+    assert [one["outcome"] for one in switches.tries] == ["refused", "aborted", "done", "unfinished"]
+
+
+@pytest.mark.parametrize("endings", [["aborted"] * TRIES, ["needs_attention"], ["refused", "unknown"]])
+def test_a_switch_that_is_never_done_or_ends_in_doubt_fails_the_run(monkeypatch, endings):
+    switches = switches_that_end(monkeypatch, *endings)
+    with pytest.raises(StuckError):
+        switches.move("switches")
+    assert [one["outcome"] for one in switches.tries] == endings
+
+
+def test_only_the_loss_of_a_whole_shard_excuses_a_switch_that_ends_in_doubt(tmp_path):
+    shape = dataclasses.replace(layout.RUNS["C"], cells=2)
+    (tmp_path / "hosts.toml").write_text(loopback.inventory_of(shape, (f"127.0.0.{n}" for n in range(2, 99))))
+    plan = inventory.read(tmp_path / "hosts.toml", "127.0.0.2")
+    stuck = {"outcome": "needs_attention", "reason": "west took over, but cannot take every kind of write."}
+    unknown = {"outcome": "unknown", "reason": "That could not be recorded."}
+    shard, rows = plan.shard("west", 0), plan.select("west", "rows")
+    assert is_struck(plan, "west", shard, stuck) and is_struck(plan, "west", rows, unknown)
+    assert not is_struck(plan, "west", shard, unknown)
+    assert not is_struck(plan, "west", rows, stuck | {"reason": "A hook failed."})
+    for lost in (shard[:1], plan.select("west", "web"), plan.select("west", "cache"), plan.select("east", "rows")):
+        assert not is_struck(plan, "west", lost, stuck)
 
 
 @pytest.mark.long

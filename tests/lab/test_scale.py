@@ -11,6 +11,7 @@ import pytest
 import tomli_w
 
 from siteswitch_lab import http, lifecycle
+from siteswitch_lab.judge import record
 from siteswitch_lab.lab import Lab
 from siteswitch_lab.waiting import wait_for
 
@@ -63,7 +64,10 @@ def test_the_whole_sequence_keeps_every_promise(tmp_path):
     assert result["phases"]["steady_0.8"]["reads"]["per_second"] > 0
     assert result["phases"]["steady_0.8"]["usage"]["east relay"]["nodes"] == 2
     assert result["emergency"]["repair_seconds"]
-    assert result["phases"]["filling_and_comparing"]["compared_after_seconds"]
+    assert [len(cells) for cells in result["phases"]["rejoin"]["caught_up_at"].values()] == [2, 2, 2]
+    ordered = [step for step in record.load(Path(result["record"])).steps if step.name == "switch"]
+    assert [one["outcome"] for one in result["switch_tries"]] == [step.result["outcome"] for step in ordered]
+    assert result["phases"]["compared"]["compared_after_seconds"]
     for phase in (result["filling"], result["phases"]["filling_and_comparing"]):
         assert phase["not_serving"] == []
     assert not any(phase["reads"].get("unsent") for phase in result["phases"].values()), "a reader kept its answers"

@@ -6,7 +6,7 @@ import multiprocessing
 import os
 import shutil
 import signal
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import Future, ProcessPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any, NoReturn
@@ -92,9 +92,13 @@ def run(
         signal.signal(signal.SIGTERM, signal.default_int_handler)  # A run that is cut short keeps its record too.
         packer = ProcessPoolExecutor(1, multiprocessing.get_context("spawn"))
 
-        def pack_so_far(step: str) -> None:
-            if step in ("switches", "emergency"):
-                packer.submit(archive.write_so_far, record, out / RECORD_SO_FAR)
+        packs: list[Future[None]] = []
+
+        def pack_so_far(_step: str) -> None:
+            """After every step, however it ended. A pack that has not begun would hold no more than this one."""
+            for earlier in packs:
+                earlier.cancel()
+            packs.append(packer.submit(archive.write_so_far, record, out / RECORD_SO_FAR))
 
         try:
             conduct(lab, record, course, power, {at: speeds.get(name, {}) for at, name in names.items()}, pack_so_far)

@@ -30,7 +30,6 @@ _OPTIONS = [
         "--steady-s", type=Finite(3, 600), default=Course.steady_s, show_default=True, help="At each skew of the reads."
     ),
     click.option("--switches", type=click.IntRange(1, 100), default=Course.switches, show_default=True),
-    click.option("--lose", type=click.Choice(SITES), default=Course.lose, show_default=True, help="In the power cut."),
     click.option("--lag-s", type=Finite(0, 300), default=Course.lag_s, show_default=True, help="Before the power cut."),
     click.option(
         "--p99-ms", type=Finite(1, 2_000), default=Course.p99_ms, show_default=True, help="The reads' ceiling is here."

@@ -18,7 +18,6 @@ from siteswitch_lab.scale.counters import COLUMNS, SHARES
 
 _PAGE_BYTES, _INDEXED_FILE_BYTES, _BLOB_NODES = 2048, 888, 3
 """A loaded page's text, and a file's entry in the index that each of a cell's Garage nodes has."""
-_CAUGHT_UP_S = 5
 _LAST = 3
 _ONE_CORE = 0.7
 _WALKS = {"names blobs": "files", "names content": "content", "links": "links"}
@@ -201,7 +200,7 @@ class Account:
         site, start, trip = failover.result["writer"], failover.start, self._link.round_trip_s
         waits, later = _steps(failover), phases.get("filling_and_comparing", {})
         index_s = self._read_s(self._facts["files"] * _INDEXED_FILE_BYTES / _BLOB_NODES)
-        compared = later.get("compared_after_seconds")
+        compared = phases.get("compared", {}).get("compared_after_seconds")
         puts = 2 * trip, "a round trip to seal the old epoch, and one for the first put"
         rows = {
             "failover: puts": self._row(
@@ -218,7 +217,7 @@ class Account:
             "filling the old site": self._filling(later, [peer_of(site)]),
         }
         for walk, title in _WALKS.items():
-            ends = self._logged(site, walk, (start, later.get("span", [math.inf])[-1]))
+            ends = self._logged(site, walk, (start, math.inf))
             least = index_s, "a cell's index of files, read once from its three disks, with the rest beside that"
             more = {"waiting_for": "the stores' answers", "command_seconds": compared}
             rows[f"comparing: {title}"] = self._row(start, ends, [site], least, **more)
@@ -227,19 +226,19 @@ class Account:
         return rows
 
     def _rejoin(self, rejoin: Step, writer: str, phases: Figures) -> Figures:
-        """A cell has finished once its repair has, and its standby trails by only a few seconds' writes."""
+        """A cell has finished once its repair has, and it holds all that was written before the order."""
         ends = self._logged(writer, "repair", (rejoin.start, rejoin.end))
-        few = _CAUGHT_UP_S * self._facts["course"]["rate"] / self._facts["cells"]
-        samples = [step for step in self._record.steps if step.role == "sample" and step.end > rejoin.start]
-        for cell in range(self._facts["cells"]):
-            caught_up = (step.end for step in samples if _behind(step, peer_of(writer), cell) <= few)
-            ends[cell] = max(ends.get(cell, 0), min(next(caught_up, rejoin.end), rejoin.end))
+        stores = {}
+        for store, cells in phases["rejoin"]["caught_up_at"].items():
+            times = [min(cells.get(str(cell), math.inf), rejoin.end) for cell in range(self._facts["cells"])]
+            ends |= {cell: max(ends.get(cell, 0), at) for cell, at in enumerate(times)}
+            stores[store] = [round(at - rejoin.start, 1) for at in times]
         since = phases["lag"]["span"][0]
         owed = sum(call.size for call in self._acknowledged if since <= call.end < rejoin.start)
         least_s = 2 * self._link.round_trip_s + owed / self._link.bytes_per_s
         least = least_s, f"two round trips, and the {owed / 1e6:.0f} MB written since the stall, once over the link"
-        whole = round(rejoin.end - rejoin.start, 3)
-        return self._row(rejoin.start, ends, SITES, least, waiting_for=_steps(rejoin), command_seconds=whole)
+        more = {"command_seconds": round(rejoin.end - rejoin.start, 3), "caught_up_seconds": stores}
+        return self._row(rejoin.start, ends, SITES, least, waiting_for=_steps(rejoin), **more)
 
     def _longest_waits(self, phase: Figures) -> Figures:
         """Each cell's longest gap between acknowledged writes, as if all had begun with the phase."""
@@ -278,13 +277,6 @@ def _steps(command: Step) -> str:
     for step in command.result.get("steps", ()):
         seconds[step["name"]] += step["seconds"]
     return "; ".join(f"{name} {took:.2f} s" for name, took in seconds.items())
-
-
-def _behind(sample: Step, site: str, cell: int) -> float:
-    cells = sample.result.get("sites", {}).get(site, {}).get("cells", ())
-    return next(
-        (one["behind_keys"] for one in cells if one["cell"] == cell and one["behind_keys"] is not None), math.inf
-    )
 
 
 def as_markdown(rows: Figures) -> Iterator[str]:

@@ -1,10 +1,11 @@
 """A large run from end to end. Each step has a time limit, and one that fails leaves the site fit for the next."""
 
 import dataclasses
+import math
 import signal
 import time
 import traceback
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
@@ -24,23 +25,26 @@ from siteswitch_lab.scale.phases import collect
 from siteswitch_lab.scale.power import Power, silent
 from siteswitch_lab.scale.steps import PLANTED, Steps, cell_of
 
-STEPS = ("steady", "switches", "emergency", "machines", "ceiling")
+STEPS = ("steady", "emergency", "switches", "machines", "ceiling")
 LIMITS_S = {
     "loading": 1800,
     "filling": 900,
     "warm_up": 120,
     "steady": 1300,
-    "switches": 600,
     "emergency": 1500,
     "comparing": 600,
+    "switches": 600,
     "machines": 600,
     "ceiling": 300,
+    "compared": 900,
     "mending": 420,
     "closing": 600,
     "all": 86400,
 }
-"""`comparing` lies within `emergency`, and `mending` follows a step that failed. Once `all` have taken so long, the run
-begins no further step, and goes on to its last reads."""
+"""`comparing` lies within `emergency`. A comparison that takes longer goes on beside the later steps, and `compared`
+waits for it. `mending` follows a step that failed. `all` is for the whole run, but never shortens the last reads."""
+_RESERVED_S = {"emergency": 420, "switches": 60, "machines": 120, "closing": 180}
+"""What a step leaves of `all` for each of these that is still to come. They take at least that at the full size."""
 _CEILING_TIMES = 4
 _TELLING_S = 30
 _AGAIN_S = 10
@@ -79,7 +83,6 @@ class Course:
     lags: bool = True
     steady_s: float = 20
     switches: int = 10
-    lose: str = SITES[0]
     lag_s: float = 30
     p99_ms: float = 50
     limits_s: Mapping[str, float] = dataclasses.field(default_factory=LIMITS_S.copy)
@@ -93,6 +96,11 @@ class Course:
         if not self.cuts_power and "switches" not in self.steps:
             return [*NO_MOVE]
         return [*NO_FAILOVER] * ("emergency" not in self.steps) + [PLANNED] * ("switches" not in self.steps)
+
+    def limit_s(self, step: str, now: float, later: Collection[str]) -> float:
+        """How long a step may take that begins so far into the run."""
+        reserved = sum(_RESERVED_S.get(name, 0) for name in (*later, "closing"))
+        return min(self.limits_s[step], math.inf if step == "closing" else self.limits_s["all"] - now - reserved)
 
     def workload(self, plan: Plan) -> Workload:
         """It refuses a lab that this run cannot use."""
@@ -117,10 +125,12 @@ class Run:
         self.facts |= {"carry_bytes": options.carry_bytes, "seconds": {}, "failed_steps": {}}
         self.facts |= {"clock": time.time() - trial.now(), "hosts": _hosts(self._plan, speeds or {})}
 
-    def attempt(self, name: str, step: Callable[[], object]) -> bool:
-        began = time.monotonic()
+    def attempt(self, name: str, step: Callable[[], object], later: Collection[str] = ()) -> bool:
+        began, seconds = time.monotonic(), self._course.limit_s(name, self._trial.now(), later)
         try:
-            with within(self._course.limits_s[name]):
+            if seconds <= 0:
+                raise OutOfTimeError("there was no time for it")
+            with within(seconds):
                 step()
         except Exception as error:  # The machines are paid for, so even a bug in one step must not waste the rest.
             traceback.print_exc()
@@ -155,18 +165,22 @@ class Run:
                 "filling": lambda: self.facts.update(filling=steps.fill()),
                 "warm_up": steps.warm_up,
                 "steady": lambda: steps.steady(course.steady_s),
+                "emergency": lambda: steps.lose_the_writer(course.lag_s, course.limits_s["comparing"]),
                 "switches": lambda: steps.switch(course.switches),
-                "emergency": lambda: steps.lose_the_writer(course.lose, course.lag_s, course.limits_s["comparing"]),
                 "machines": steps.lose_machines,
                 "ceiling": lambda: steps.raise_reads(course.p99_ms, _CEILING_TIMES * course.reads),
+                "compared": steps.judge_the_comparison,
             }
+            self.facts["switch_tries"] = steps.switches.tries
+            later = [name for name in doing if name not in STEPS or name in course.steps]
             try:
-                for name in (name for name in doing if name not in STEPS or name in course.steps):
-                    if trial.now() > course.limits_s["all"]:
-                        trial.premise(False, f"there is time for the step `{name}`")
-                    elif not self.attempt(name, doing[name]) and not self.attempt("mending", steps.mend):
-                        break
+                while later:
+                    name = later.pop(0)
+                    is_fit = self.attempt(name, doing[name], later)
                     after_each(name)
+                    # The last reads need a mended site, so mending leaves time for them alone.
+                    if not is_fit and not self.attempt("mending", steps.mend):
+                        break
             finally:
                 steps.end()
 

@@ -1,6 +1,7 @@
 """A large run's figures beside their targets, from its record alone."""
 
 import zlib
+from collections import Counter
 from pathlib import Path
 from typing import Any
 
@@ -37,7 +38,7 @@ def figures(folder: Path, record: Record, link: Link = LINK) -> Figures:
         emergency["open_puts_seconds"] = min((round(put.end - failover.start, 3) for put in puts), default=None)
         emergency["reported_keys"] = sum(emergency["findings"].values())
     account = Account(facts, record, writes, Machines(facts, _lines(folder / "machines.jsonl")), link)
-    tables = {"table": _table(phases, emergency, facts["course"]), "where_the_time_goes": account.rows(phases)}
+    tables = {"table": _table(phases, emergency, facts), "where_the_time_goes": account.rows(phases)}
     return tables | facts | {"phases": phases, "emergency": emergency}
 
 
@@ -68,8 +69,9 @@ def _at(tree: Any, *path: str) -> Any:
     return tree
 
 
-def _table(phases: Figures, emergency: Figures, course: Figures) -> Figures:
+def _table(phases: Figures, emergency: Figures, facts: Figures) -> Figures:
     table: Figures = {}
+    course, tries = facts["course"], facts.get("switch_tries", [])
 
     def at_most(name: str, target: float, value: float | None) -> None:
         table[name] = {"value": value, "at_most": target, "met": value is not None and value <= target}
@@ -84,8 +86,12 @@ def _table(phases: Figures, emergency: Figures, course: Figures) -> Figures:
         at_most(f"read_p99_ms_at_zipf_{skew}", 100, _at(steady, "reads", "p99_ms"))
         at_most(f"page_put_p99_ms_at_zipf_{skew}", 250, _at(steady, "writes", "latency_ms", "page", "p99"))
     switches, reads = phases.get("switches"), _at(phases, "switches", "reads")
-    at_least("switches_done", course["switches"], _at(switches, "done"))
-    table["switches_given_again"] = {"value": switches and switches.get("refused", 0) + switches.get("aborted", 0)}
+    planned = Counter(one["outcome"] for one in tries if one["phase"] != "lost_machines")
+    at_least("switches_done", course["switches"], planned["done"])
+    at_most("switch_tries_not_done", 0, planned.total() - planned["done"] if planned else None)
+    table["switch_tries_as_machines_were_lost"] = {
+        "value": Counter(one["outcome"] for one in tries if one["phase"] == "lost_machines")
+    }
     at_most("worst_pause_seconds", 0.5, _at(switches, "pause", "worst"))
     at_most("failed_writes_in_switches", 0, _at(switches, "writes", "errors"))
     at_least(
@@ -97,8 +103,8 @@ def _table(phases: Figures, emergency: Figures, course: Figures) -> Figures:
     at_least("survivor_reads_per_second", rate, _at(phases, "survivor", "reads", "per_second"))
     at_most("survivor_read_p99_ms", 100, _at(phases, "survivor", "reads", "p99_ms"))
     at_most("rejoin_and_repair_seconds", 60, emergency.get("repair_seconds"))
-    at_most("stores_compared_seconds", 300, _at(phases, "filling_and_comparing", "compared_after_seconds"))
-    at_least("planted_losses_found", PLANTED, _at(phases, "filling_and_comparing", "planted_found"))
+    at_most("stores_compared_seconds", 300, _at(phases, "compared", "compared_after_seconds"))
+    at_least("planted_losses_found", PLANTED, _at(phases, "compared", "planted_found"))
     for kind in ("reads", "writes"):
         at_least(name := f"other_cells_{kind}_served", 0.999, _at(phases, "lost_machines", name))
     return table

@@ -1,5 +1,6 @@
 """The steps of a large run. Reads and edits go on throughout, once the web processes have filled."""
 
+import asyncio
 import copy
 import math
 import random
@@ -17,9 +18,9 @@ from siteswitch.protocol.keys import key_hash
 from siteswitch.stores.object_names import name_of
 from siteswitch_lab import http, seed
 from siteswitch_lab.bench.base import Figures
-from siteswitch_lab.bench.pause import AFTERMATH_SECONDS
 from siteswitch_lab.drills.backdoor import Backdoor
 from siteswitch_lab.drills.base import stall, unstall
+from siteswitch_lab.errors import LabError
 from siteswitch_lab.judge.client import TIMEOUT_SECONDS
 from siteswitch_lab.judge.record import Key, Step
 from siteswitch_lab.judge.trial import RECOVERY_SECONDS, Trial
@@ -27,9 +28,11 @@ from siteswitch_lab.judge.workload import key_at
 from siteswitch_lab.link import control
 from siteswitch_lab.link.conditions import COPIED_STORES
 from siteswitch_lab.plan import SITES, STORE_ROLES, Node, Plan
+from siteswitch_lab.scale import catching_up
 from siteswitch_lab.scale.crowd import Crowd
 from siteswitch_lab.scale.phases import Phases, collect
 from siteswitch_lab.scale.power import Power, silent
+from siteswitch_lab.scale.switches import Switches, is_struck
 from siteswitch_lab.servers.garage import cluster_of
 from siteswitch_lab.servers.patroni import Patroni
 from siteswitch_lab.waiting import wait_for
@@ -41,8 +44,6 @@ _STRAGGLERS = 0.03
 _STRAGGLING_S = 45
 _WARM_UP_S = 10
 _RAMP, _RAMP_STEP_S, _LEAST_RAMPED_RATE = (0.25, 0.5), 25, 200
-_APART_S = 5
-_SWITCH_TRIES = 4
 _AFTER_FAILOVER_S = 10
 _PLANTING_S = 2
 _RECORDING_S = 2
@@ -63,7 +64,10 @@ class Steps:
         self._trial, self._crowd, self._power, self._reads, self._sites = trial, crowd, power, reads, sites
         self._plan, self.phases = trial.lab.folder.plan, Phases(trial, crowd)
         self._nodes = [node for node in self._plan.nodes if node.host not in absent]
-        self._side, self._ended = ThreadPoolExecutor(4), threading.Event()
+        self._side, self._ended = ThreadPoolExecutor(8), threading.Event()
+        self.switches = Switches(trial)
+        self._comparison: tuple[Step, set[Key], Future[float | None]] | None = None
+        """The failover, the planted losses, and how long the comparison took."""
         self._edits: ExitStack | None = None
         self._off: tuple[Future[float], list[str], list[str]] | None = None
         """A cut that has been asked for and not undone, with its targets and their hosts."""
@@ -174,33 +178,15 @@ class Steps:
 
     def switch(self, times: int) -> None:
         self._resume()
-        with self.phases.measured("switches") as figures:
+        with self.phases.measured("switches"):
             for _ in range(times):
-                self._switch(figures)
+                self.switches.move("switches")
 
-    def _switch(self, figures: Figures) -> None:
-        """An operator would give a switch again that was refused or aborted. The figures count each outcome."""
-        trial = self._trial
-        for tries_left in reversed(range(_SWITCH_TRIES)):
-            trial.lift_lags()
-            step = trial.command("switch", "--to", trial.standby)
-            outcome = str(step.result.get("outcome"))
-            figures[outcome] = figures.get(outcome, 0) + 1
-            trial.require(step, "done", *(("refused", "aborted") if tries_left else ()))
-            time.sleep(AFTERMATH_SECONDS)
-            trial.draw_lags()
-            # A fixed wait would meet the lags, and every timer of the harness, at the same point each time.
-            time.sleep(_APART_S - AFTERMATH_SECONDS + trial.dice.uniform(-1, 1))
-            if outcome == "done":
-                return
-
-    def lose_the_writer(self, old: str, lag_s: float, comparing_s: float) -> None:
-        """That site is first made the writer. It is repaired, and then writes again."""
-        trial, stalled = self._trial, COPIED_STORES if lag_s else ()
+    def lose_the_writer(self, lag_s: float, comparing_s: float) -> None:
+        """That site is then repaired. The next step begins once the survivor's stores have been compared, or else
+        `comparing_s` after the failover."""
+        trial, old, stalled = self._trial, self._trial.writer, COPIED_STORES if lag_s else ()
         self._resume()
-        if trial.writer != old:
-            with self.phases.measured("switch_to_the_site_to_lose") as figures:
-                self._switch(figures)
         survivor = trial.target.other(old)
         at = time.monotonic() + max(lag_s, self._power.notice_s, _PLANTING_S)
         cut = self._cut_power([old], at)
@@ -215,7 +201,7 @@ class Steps:
             planted = planted or self._plant_losses(survivor)  # Until now, the auditors would have restored them.
             failover = trial.failover()
             moving.result()
-        comparing = self._side.submit(self._await_comparison, failover, comparing_s)
+        self._comparison = failover, planted, (comparing := self._side.submit(self._await_comparison, failover))
         with self.phases.measured("survivor", down=old):
             time.sleep(_AFTER_FAILOVER_S)
         with self.phases.measured("survey_and_restart", down=old):
@@ -228,20 +214,37 @@ class Steps:
             self._restore_power()
             unstall(trial, *stalled)
         filling = self._side.submit(self.wait_for_filling)
-        with self.phases.measured("rejoin", down=old):
-            trial.rejoin()
+        with self.phases.measured("rejoin", down=old) as figures:
+            self._rejoin(figures)
         with self.phases.measured("filling_and_comparing") as figures:
-            figures["compared_after_seconds"] = compared = comparing.result()
-            lines = {(line.kind, line.key) for line in trial.report(failover).findings}
-            figures["planted_found"] = len(lines & planted)
-            trial.premise(bool(compared), "a comparison that ends, and so could find the planted losses")
-            if compared:
-                trial.expect(lines >= planted, "the report lists the planted losses", planted - lines)
             figures |= filling.result()
-        self._resume()
-        with self.phases.measured("switch_back") as figures:
-            time.sleep(_SWITCHING_BEFORE_S)
-            self._switch(figures)
+            wait([comparing], max(0, failover.start + comparing_s - trial.now()))
+
+    def _rejoin(self, figures: Figures) -> None:
+        """A cell has caught up once it holds all that had been acknowledged when the rejoin was ordered."""
+        trial, ended = self._trial, threading.Event()
+        through = max(call.version for call in self._crowd.writes if call.acknowledged)
+        watch = catching_up.watch(trial.lab.folder, trial.standby, through, trial.now, ended.is_set)
+        watching = self._side.submit(asyncio.run, watch)
+        try:
+            trial.rejoin()
+        finally:
+            ended.set()
+            figures["caught_up_at"] = watching.result()
+
+    def judge_the_comparison(self) -> None:
+        """It is the last step, so a comparison that has outlasted the others ends with no load."""
+        if self._comparison:
+            (failover, planted, comparing), trial = self._comparison, self._trial
+            with self.phases.measured("compared") as figures:
+                figures["under_load_throughout"] = comparing.done()
+                self._crowd.set_rate(0)
+                self._stop_editing()
+                trial.lift_lags()
+                figures["compared_after_seconds"] = comparing.result()
+                lines = {(line.kind, line.key) for line in trial.report(failover).findings}
+                figures["planted_found"] = len(lines & planted)
+                trial.expect(lines >= planted, "the report lists the planted losses", planted - lines)
 
     def _plant_losses(self, site: str) -> set[Key]:
         options, info = self._plan.options, copy.deepcopy(self._trial.info)
@@ -259,13 +262,15 @@ class Steps:
             self._trial.note(Step("planted", "missing body", [site, *key], now, now))
         return keys
 
-    def _await_comparison(self, failover: Step, seconds: float) -> float | None:
+    def _await_comparison(self, failover: Step) -> float | None:
         """How long after the command the survivor's stores had been compared with its rows."""
         trial, operation = self._trial, str(failover.result["operation"])
-        while not trial.lab.run("report", "--operation", operation)[1].get("stores_verified"):
-            if self._ended.wait(5) or trial.now() > failover.start + seconds:
-                return None
-        return round(trial.now() - failover.start, 1)
+        while not self._ended.is_set():
+            with suppress(LabError):  # It goes on through switches and lost machines.
+                if trial.lab.run("report", "--operation", operation)[1].get("stores_verified"):
+                    return round(trial.now() - failover.start, 1)
+            self._ended.wait(5)
+        return None
 
     def lose_machines(self) -> None:
         """Switches follow one another while they go, so that one is hit."""
@@ -280,21 +285,13 @@ class Steps:
             figures["cells_hit"] = sorted({cell for node in lost if (cell := cell_of(self._plan, node)) is not None})
             trial.lift_lags()
             while not cut.done():
-                # A site that has lost every database cannot record a refusal, and must then answer "unknown".
-                # One that loses a whole shard, or every guard, just after it took over must say that it cannot write.
-                shards = (self._plan.shard(trial.standby, number) for number in range(self._plan.options.shards))
-                needed = (*shards, self._plan.select(trial.standby, "web"), self._plan.select(trial.standby, "cache"))
-                cannot_write = any(all(node in lost for node in nodes) for nodes in needed)
-                cannot_record = all(node in lost for node in self._plan.select(trial.standby, "rows"))
-                step = trial.command("switch", "--to", trial.standby, "--drain-timeout-s", "15")
-                outcome, reason = step.result.get("outcome"), str(step.result.get("reason"))
-                if cannot_record and outcome == "unknown" and "could not be recorded" in reason:
-                    struck.append(step)
-                elif cannot_write and outcome == "needs_attention" and "took over, but cannot take" in reason:
-                    struck.append(step)
-                    trial.writer = trial.standby
-                else:
+                step = self.switches.order("lost_machines", "--drain-timeout-s", "15")
+                if not is_struck(self._plan, trial.standby, lost, step.result):
                     trial.require(step, "done", "aborted", "refused")
+                    continue
+                struck.append(step)
+                if step.result["outcome"] == "needs_attention":
+                    trial.writer = trial.standby
             cut_at = cut.result()
             for step in struck:
                 trial.expect(step.end > cut_at, f"`{step}` is struck only once the power has gone", step.end)
@@ -303,22 +300,22 @@ class Steps:
             self._restore_power()
             trial.settle()
             if struck:  # That order must stand in no later one's way.
-                wait_for(trial.lab.folder, "the standby to be ready", self._standby_is_ready, seconds=RECOVERY_SECONDS)
-                self._switch({})
+                ready = self.switches.standby_is_ready
+                wait_for(trial.lab.folder, "the standby to be ready", ready, seconds=RECOVERY_SECONDS)
+                self.switches.move("machines_return")
             trial.draw_lags()
 
-    def _standby_is_ready(self) -> bool:
-        return bool(self._trial.status().get("sites", {}).get(self._trial.standby, {}).get("ready"))
-
     def _victims(self) -> list[Node]:
-        """The nodes of a primary's machine, of its cell's web machine at the other site, and of more by lot."""
+        """The nodes of a primary's machine, of its cell's web machine at the other site, and of more by lot.
+        A site's only web machine is spared, since to lose that is to lose the site."""
         plan, site = self._plan, self._trial.writer
         shards = [plan.shard(site, number) for number in range(plan.options.shards)]
         members = max(([node for node in shard if node in self._nodes] for shard in shards), key=len)
         leader = Patroni(self._trial.lab.folder, members[0]).leader() if plan.has_patroni(site) else members[0].name
         chosen = {node.host for node in members if node.name == leader}
         webs = [node for node in self._nodes if node.role == "web" and node.place != site]
-        chosen.add(max(webs, key=lambda web: cell_of(plan, web) == plan.shard_of(members[0])).host)
+        if len({web.host for web in webs}) > 1:
+            chosen.add(max(webs, key=lambda web: cell_of(plan, web) == plan.shard_of(members[0])).host)
         others = list(
             dict.fromkeys(node.host for node in self._nodes if node.place in SITES and node.host not in chosen)
         )
