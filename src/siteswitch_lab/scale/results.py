@@ -87,7 +87,8 @@ def _table(phases: Figures, emergency: Figures, facts: Figures) -> Figures:
         at_most(f"page_put_p99_ms_at_zipf_{skew}", 250, _at(steady, "writes", "latency_ms", "page", "p99"))
     switches, reads = phases.get("switches"), _at(phases, "switches", "reads")
     planned = Counter(one["outcome"] for one in tries if one["phase"] != "lost_machines")
-    at_least("switches_done", course["switches"], planned["done"])
+    done = [one for one in tries if (one["phase"], one["outcome"]) == ("switches", "done")]
+    at_least("switches_done", course["switches"], len(done))
     at_most("switch_tries_not_done", 0, planned.total() - planned["done"] if planned else None)
     table["switch_tries_as_machines_were_lost"] = {
         "value": Counter(one["outcome"] for one in tries if one["phase"] == "lost_machines")
@@ -104,6 +105,7 @@ def _table(phases: Figures, emergency: Figures, facts: Figures) -> Figures:
     at_most("survivor_read_p99_ms", 100, _at(phases, "survivor", "reads", "p99_ms"))
     at_most("rejoin_and_repair_seconds", 60, emergency.get("repair_seconds"))
     at_most("stores_compared_seconds", 300, _at(phases, "compared", "compared_after_seconds"))
+    table["stores_compared_seconds"]["met"] &= bool(_at(phases, "compared", "under_load_throughout"))
     at_least("planted_losses_found", PLANTED, _at(phases, "compared", "planted_found"))
     for kind in ("reads", "writes"):
         at_least(name := f"other_cells_{kind}_served", 0.999, _at(phases, "lost_machines", name))
