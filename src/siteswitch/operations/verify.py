@@ -121,7 +121,8 @@ async def _verify(site: Site, operation: Operation) -> bool:
         operation.rolled_back = site.journal.state.sites[site.name].rolled_back
     horizon = pack(operation.epoch or site.journal.state.epoch, 0)
     walks = await _compare(site, operation.id, horizon, operation.cursors, save)
-    if not 0 < walks.total("size") == walks.total("stamp"):  # Otherwise every file had a recorded ETag.
+    # Every file that was listed has been compared by its recorded ETag or been read, or else the rest are read now.
+    if not 0 < walks.total("size") == walks.total("stamp") + walks.total("stamping"):
         await walks.take(["unstamped"], [site.name])  # Last, since after an upgrade or a bulk load it reads every file.
     if walks.total("spoiled"):
         await Walks(site, walks.terms, {}, save).take(["links"], [site.name])
@@ -133,7 +134,7 @@ async def _verify(site: Site, operation: Operation) -> bool:
         f" Bodies compared by name: {walks.total('name'):,}; by size: {walks.total('size'):,}; by the ETag that they "
         f"had when last verified: {walks.total('stamp'):,}. Reads of their bytes: {walks.total('bytes'):,}."
     )
-    if unstamped := walks.total("unstamped"):
+    if unstamped := walks.total("stamping") + walks.total("unstamped"):
         operation.reason += f" Files that were read because they had no recorded ETag: {unstamped:,}."
     if walks.total("unread"):
         operation.reason += " Some bodies could not be read. Their keys are listed, and their bytes may yet be whole."

@@ -32,6 +32,9 @@ _READING = "reading "
 _READ_PAGE = 500
 _PAGES_AT_ONCE, _FORESEEN_AT_ONCE = 3, 6
 _MOST_FORESEEN_BYTES = 256 << 20
+_FEW_UNSTAMPED, _FEW_UNSTAMPED_BYTES = 5_000, 1 << 30
+"""A failover's comparison reads so many of a cell's bodies that have no stamp as it meets them. The last writes before
+a power cut always leave some, and `read_unstamped` would go through every row again to find them."""
 
 
 @dataclass
@@ -114,6 +117,8 @@ class _Round:
         self._job, self._store, self._on_damage = job, store, on_damage
         self._stamped, self._sampler, self._headway = has_stamps(job.cell, store), Sampler(job.listed_after), Headway()
         self._at_once = _PAGES_AT_ONCE if job.busy >= _PAGES_AT_ONCE else 1
+        self._may_read = _FEW_UNSTAMPED if self._stamped and job.is_hurried and not job.audit else 0
+        self._may_read_bytes = _FEW_UNSTAMPED_BYTES
         self.keys, self.believed = 0, True
         """Whether the listing can still be believed."""
 
@@ -172,7 +177,7 @@ class _Round:
             page = foreseen.popleft()
             async with sharing_the_loop():
                 counts = page.expected and not page.unsound and self._inventory.has_all(page.expected)
-            if counts:
+            if counts and not 0 < counts[0] - counts[1] <= self._may_read:
                 self._count(counts[0], *counts)
                 continue
             async for last, outlines in outlined(job, self._store, page.after, self._headway):
@@ -187,7 +192,17 @@ class _Round:
         listed = same + changed
         self._count(len(listed) + len(absent), len(listed), sum(one[3] != b"" for one in listed))
         picked = self._sample_again(foreseen, same) if foreseen else self._sampler.pick(same)
-        await self._headway.step(self._check, picked, absent, changed)
+        unstamped = self._few_unstamped(listed)
+        await self._headway.step(self._check, picked, absent, sorted({*changed, *unstamped} - {*picked}))
+        self._job.compared.update(stamping=len(unstamped))
+
+    def _few_unstamped(self, listed: list[Outline]) -> list[Outline]:
+        """None once they have turned out to be many."""
+        unstamped = [one for one in listed if one[3] == b""] if self._may_read else []
+        self._may_read_bytes -= sum(one[2] for one in unstamped)
+        are_few = len(unstamped) <= self._may_read and self._may_read_bytes >= 0
+        self._may_read = self._may_read - len(unstamped) if are_few else 0
+        return unstamped if are_few else []
 
     def _sample_again(self, page: _Foreseen, same: list[Outline]) -> list[Outline]:
         """Only a body that is listed as it was can show that the listing lies. Others take the place of the rest."""

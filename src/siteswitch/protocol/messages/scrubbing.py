@@ -43,7 +43,8 @@ class Coverage(Struct, frozen=True):
     unread: int
     """Bodies that could not be read, of which nothing is known."""
     compared: dict[str, int] = {}
-    """How many bodies were compared by their `name`, their `size`, their `stamp` and their `bytes`."""
+    """How many bodies were compared by their `name`, their `size`, their `stamp` and their `bytes`. Those that
+    were read for want of a stamp count as `stamping` in the walk of names, and as `unstamped` in their own."""
 
 
 class Scrub(Call[Coverage]):
