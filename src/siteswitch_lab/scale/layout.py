@@ -8,11 +8,12 @@ from typing import Any, NamedTuple
 
 import tomli_w
 
+from siteswitch.runtime.batcher import batches
 from siteswitch_lab.errors import UsageError
 from siteswitch_lab.plan import SITES, Role
 
 _PAGES_PER_CELL, _FILES_PER_CELL = 1_000_000, 10_000_000
-_CELLS_PER_RELAY = 4
+_CELLS_PER_RELAY, _RELAYS_PER_MACHINE = 4, 5
 
 
 class Machine(NamedTuple):
@@ -29,6 +30,9 @@ def _central(cells: int) -> list[Machine]:
         return [Machine(4, ("keeper", "etcd", "scribe", "controller", "relay"))]
     others: list[tuple[Role, ...]] = [("scribe",), ("controller",), ("scribe", "controller")]
     relays: list[Role] = ["relay"] * _relays(cells)
+    if len(relays) > len(others):  # So many would leave a keeper's machine no room for a host that takes time from it.
+        apart = [Machine(6, tuple(some)) for some in batches(relays, _RELAYS_PER_MACHINE)]
+        return [Machine(6, ("keeper", "etcd", *roles)) for roles in others] + apart
     return [Machine(6, ("keeper", "etcd", *roles, *relays[2 - n :: 3])) for n, roles in enumerate(others)]
 
 
@@ -67,7 +71,9 @@ class Shape:
         readers = 0 if any("reader" in machine.roles for machine in site) else max(1, clients - 1)
         return {
             "clients": [Machine(3 if self.cells == 1 else 8, ()), *[Machine(1, ("reader",))] * readers],
-            "witness": [Machine(1, ("keeper",)) for machine in site if "keeper" in machine.roles],
+            "witness": [
+                Machine(1 if self.cells == 1 else 2, ("keeper",)) for machine in site if "keeper" in machine.roles
+            ],
             **dict.fromkeys(SITES, site),
         }
 

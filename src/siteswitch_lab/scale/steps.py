@@ -39,9 +39,9 @@ from siteswitch_lab.waiting import wait_for
 
 SKEWS = 1.0, 0.8
 """Of the reads. The run goes on at the last, which is the harder."""
-_STRAGGLERS = 0.03
+_STRAGGLERS = 0.1
 """The share of the web machines that the run does not wait long for."""
-_STRAGGLING_S = 45
+_STRAGGLING_S = 30
 _WARM_UP_S = 10
 _RAMP, _RAMP_STEP_S, _LEAST_RAMPED_RATE = (0.25, 0.5), 25, 200
 _AFTER_FAILOVER_S = 10
