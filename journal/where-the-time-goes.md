@@ -19,7 +19,7 @@
 | steady_1.0 | 13.5; 1116.7 | 361.0; 2231.0 | 80 | 22; 16; 2; 18; 42 |
 | steady_0.8 | 12.3; 1217.7 | 352.0; 2135.4 | 80 | 24; 16; 2; 17; 41 |
 
-The pause's row is worked out again from the same record. The one in `result.json` is negative, since it counted from a slow answer of the old site's that came after the new one had opened.
+The pause's row is worked out again from the same record. The one in `run-c-second.json` is negative, since it counted from a slow answer of the old site's that came after the new one had opened.
 Six web processes had not filled when the run went on after 307 s.
 
 | Phase | Times the least | The tail, from 90% to the last | What it says |

@@ -2,14 +2,14 @@
 
 The brief's site has 40 cells: 40 million pages, 400 million files, 2,000 edits and 400,000 reads a second. [Four cells](../the-climb.md) have run. This page has the steps for the four runs that
 lead to the whole, and what was done to the lab so that they waste no machine time. [A and B](first-runs.md) and [most of C](run-c.md) were made for 0.6.0, and [again](second-climb.md) for 0.7.0, when C did not get past its switches.
-**D has not been made.** Run C burns 19.5 core-hours a minute.
+**D has not been made.** Run C burns 20 core-hours a minute.
 
 | Run | Its question | Machines, as count x cores | Options of the run |
 | --- | --- | --- | --- |
 | A. One full cell | Do its p99 and its comparison hold with cold disks and a real network? Do its disks fit? | 10, with 40 cores. Each site 1 x 6 and 3 x 4; witness 1 x 1; clients 1 x 3 | `--rate 50 --reads 10000` |
-| B. Forty thin cells, with 1% of the data | Do the central roles and a move hold at 40 shards? What does a cell pay for having 39 neighbours? | 90, with 367 cores. Each site 3 x 6 and 40 x 4; witness 3 x 1; clients 1 x 8 | `--reads 4000 --step steady --step switches --step emergency` |
-| C. The whole data and load | Does the brief's site move? | 250, with 1,167 cores. Each site 43 x 6 and 80 x 4; witness 3 x 1; clients 1 x 8 | `--switches 2 --limit-s all 1420` |
-| D. A machine for each role, with 1% of the data | Does a move depend on the number of machines? | 998, with 1,039 cores. Each site 17 x 2 and 480 x 1; witness 3 x 1; clients 1 x 8 | `--reads 40000` |
+| B. Forty thin cells, with 1% of the data | Do the central roles and a move hold at 40 shards? What does a cell pay for having 39 neighbours? | 94, with 394 cores. Each site 5 x 6 and 40 x 4; witness 3 x 2; clients 1 x 8 | `--reads 4000 --step steady --step switches --step emergency` |
+| C. The whole data and load | Does the brief's site move? | 254, with 1,194 cores. Each site 45 x 6 and 80 x 4; witness 3 x 2; clients 1 x 8 | `--switches 2 --limit-s all 2400` |
+| D. A machine for each role, with 1% of the data | Does a move depend on the number of machines? | 998, with 1,042 cores. Each site 17 x 2 and 480 x 1; witness 3 x 2; clients 1 x 8 | `--reads 40000` |
 
 In A and C a cell has three machines at each site, each with a Garage node. The *front* has three web processes, their readers and Valkey. The *primary* has PostgreSQL and the auditor, and the *replica*
 PostgreSQL and Cassandra. B puts a cell on one machine with no replica, so it leaves out the step that loses machines.
@@ -51,7 +51,7 @@ the disk that loses unsynced writes, and `$RESULTS` the folder that you can copy
 
    | N | Action | What to do |
    | --- | --- | --- |
-   | 1 | `off`: all of east | Cut their power after `in_seconds`, which starts at 30. The stores are stalled meanwhile, so each second of lateness adds 2,000 writes to the loss. |
+   | 1 | `off`: all of the site that writes | Cut their power after `in_seconds`, which starts at 30. The stores are stalled meanwhile, so each second of lateness adds 2,000 writes to the loss. |
    | 2 | `on` | Give them the command of step 4 again. |
    | 3 | `off`: 1% of the machines | Cut the listed `hosts` after `in_seconds`. Switches follow one another until they are gone. |
    | 4 | `on` | As 2. |
@@ -60,7 +60,7 @@ the disk that loses unsynced writes, and `$RESULTS` the folder that you can copy
 
    A step that fails may skip its requests, so go by `action`. The run sees a cut by the silence of the machines' meters, and gives up on one that is 120 s late. It never runs a command on another machine.
    It prints each phase's rates as that ends. To end a run that is not worth going on with, send its process SIGTERM: it still packs its record.
-   `record-so-far.zip` is written after the switches and after the emergency. Puts are carried and a failover repairs at once, as in the product. `--carry-bytes 0` and `--no-repair` turn those off.
+   `record-so-far.zip` is written after every step. Puts are carried and a failover repairs at once, as in the product. `--carry-bytes 0` and `--no-repair` turn those off.
 
 6. **Judge it here.** The JSON's `table` has each figure beside its target, `where_the_time_goes` [the account of each phase](../where-the-time-goes.md), and `loading` how long each part of the load took and what disk it left.
 
