@@ -98,7 +98,8 @@ async def test_only_a_process_that_is_kept_from_running_asks_to_be_passed_over(
 ):
     monkeypatch.setattr(turns, "time", SimpleNamespace(process_time=clock.now if busy else float))
     monkeypatch.setattr(turns, "asyncio", SimpleNamespace(sleep=lambda _: asyncio.sleep(0, skip(stops_s.pop()))))
-    guard = SimpleNamespace(readable=lambda: True, filled=lambda: True, is_warm=lambda: True)
+    reader = SimpleNamespace(giving_way=SimpleNamespace(is_due=lambda: False))
+    guard = SimpleNamespace(readable=lambda: True, filled=lambda: True, is_warm=lambda: True, reader=reader)
     front, stops_s = Waiting(guard, "east"), list(stops_s)
 
     async def status(path):
@@ -109,7 +110,9 @@ async def test_only_a_process_that_is_kept_from_running_asks_to_be_passed_over(
     assert (await status("/serving?prompt"), await status("/serving")) == (503 if starved else 200, 200)
     skip(2.1)
     assert await status("/serving?prompt") == 200
-    guard.is_warm = lambda: False
+    reader.giving_way.is_due = lambda: True
+    assert (await status("/serving?prompt"), await status("/serving")) == (503, 200)
+    reader.giving_way.is_due, guard.is_warm = lambda: False, lambda: False
     assert (await status("/serving?prompt"), await status("/serving")) == (503, 200)
 
 
