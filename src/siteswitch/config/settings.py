@@ -170,6 +170,11 @@ class Kind(Section, frozen=True):
     """The standby renders every body from its own rows, so that only the rows cross the link. It is off because a store
     that replicates would send the bodies all the same, and it costs the auditors a rendering for each write. Turn it on
     if each site has a store of its own, and the link is narrow. journal/transfer.md has the measurements."""
+    public_acls: bool = False
+    """The gateway serves a file whose ACL is `public-read` to anyone, and `adopt` keeps that ACL. It is off so that no
+    file is published unasked. Turn it on if browsers fetch uploads by plain URLs. See journal/public-files.md."""
+    public_prefixes: list[str] = field(default_factory=list)
+    """As in a bucket's policy, anyone may read a file whose name begins with one of these, whatever its ACL."""
 
     def __post_init__(self) -> None:
         if self.render_at_standby and not self.render:
@@ -258,6 +263,9 @@ class Gateway(Section, frozen=True):
     secret_key: Secret | None = None
     caches: dict[str, Secret] = field(default_factory=dict)
     """By site, the URL of the application's Redis database, which that site's gateways empty after each move."""
+    max_file_bytes: Annotated[int, Meta(ge=1, le=5 << 30)] = 1 << 30
+    """An upload waits in the temporary directory, twice over if it is in parts, and holds back the watermarks while it
+    is stored. So S3's own 5 GiB is not the default. See journal/public-files.md."""
 
 
 class Config(Section, frozen=True, dict=True):

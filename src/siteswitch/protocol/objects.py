@@ -25,6 +25,8 @@ class Description(Struct, frozen=True, array_like=True):
     """The SHA-256 of each block, if there are several. With them, a range is checked without the rest of the body."""
     checksums: dict[str, str] = msgspec.field(default_factory=dict)
     """Those that its upload asked for, by the names of their headers."""
+    public: bool = False
+    """Its ACL lets anyone read it."""
 
     def data(self) -> bytes:
         return _MARK + msgspec.msgpack.encode(self)
@@ -33,7 +35,7 @@ class Description(Struct, frozen=True, array_like=True):
 def recorded(data: bytes | Original, digest: bytes) -> Description | None:
     """None for a file that came neither through the gateway nor from an adopted bucket."""
     if isinstance(data, Original):
-        return Description(digest, data.etag, data.modified, data.headers)
+        return Description(digest, data.etag, data.modified, data.headers, public=data.public)
     if data.startswith(_MARK):
         with suppress(msgspec.DecodeError):
             description = msgspec.msgpack.decode(data[len(_MARK) :], type=Description)

@@ -26,6 +26,8 @@ class Original(Struct, frozen=True, array_like=True):
     headers: dict[str, str]
     modified: int = 0
     """In seconds since 1970. Releases up to 0.5.0 did not record it."""
+    public: bool = False
+    """Its ACL let anyone read it."""
 
     @classmethod
     def absent(cls, source: int) -> "Original":

@@ -9,7 +9,7 @@ import re
 from collections.abc import AsyncIterator, Mapping, Sequence
 from datetime import datetime
 from email.utils import mktime_tz, parsedate_tz
-from functools import cached_property
+from functools import cached_property, partial
 from urllib.parse import quote, unquote_plus, urlencode
 from xml.etree import ElementTree
 
@@ -42,6 +42,8 @@ _ASCII = bytes(range(128))
 METADATA = "x-amz-meta-"
 _DEFAULT_TYPES = {("Content-Type", "binary/octet-stream"), ("Content-Type", "application/octet-stream")}
 _PATIENCE = aiohttp.ClientTimeout(sock_connect=3, sock_read=60)
+ACL, PUBLIC_READ = "x-amz-acl", "public-read"
+_EVERYONE = "http://acs.amazonaws.com/groups/global/AllUsers"
 _ERRORS = (aiohttp.ClientError, OSError)
 
 
@@ -87,8 +89,8 @@ def are_alike(ours: Mapping[str, str], theirs: Mapping[str, str]) -> bool:
 class ExactBucket:
     """It is reached with the endpoints and keys of a blob store."""
 
-    def __init__(self, blobs: BlobsConfig, bucket: str, prefix: str = "") -> None:
-        self._config, self._name = blobs, f"bucket {bucket}"
+    def __init__(self, blobs: BlobsConfig, bucket: str, prefix: str = "", *, acls: bool = False) -> None:
+        self._config, self._name, self._has_acls = blobs, f"bucket {bucket}", acls
         self._nodes = Endpoints(self._name, (f"{url.rstrip('/')}/{quote(bucket)}" for url in blobs.endpoints), _ERRORS)
         self._prefix, self.source = folder_of(prefix), source_of(bucket, prefix)
 
@@ -132,7 +134,10 @@ class ExactBucket:
             if error.code == "InvalidObjectState":
                 raise Archived from error
             raise
-        return (self._original(response), await self._body(response)) if response else None
+        if not response:
+            return None
+        body = await self._body(response)
+        return await self._original(name, response), body
 
     async def describe(self, name: str) -> Original | None:
         """None only if it is absent. The refusal of a HEAD gives no reason, so a GET then asks for it."""
@@ -142,8 +147,8 @@ class ExactBucket:
             if not (opened := await self._open(name)):
                 return None
             response = opened
-        async with response:
-            return self._original(response)
+        response.release()
+        return await self._original(name, response)
 
     async def _open(self, name: str) -> aiohttp.ClientResponse | None:
         try:
@@ -154,26 +159,46 @@ class ExactBucket:
             raise
 
     async def has_new_headers(self, item: Listed, agreed: Sequence[Original]) -> bool:
-        """An ETag does not cover them. A record with no date may not have the bucket's own."""
+        """An ETag covers neither them nor the ACL. A record with no date may not have the bucket's own."""
         dated = [one for one in agreed if one.modified]
         found = await self.describe(item.name) if dated else None
-        return bool(found and all(one.headers != found.headers for one in dated))
+        return bool(found and all((one.headers, one.public) != (found.headers, found.public) for one in dated))
 
     async def can_create(self, name: str, size: int) -> bool:
         """Whether no store would put it in place of another object."""
         stem = name.removesuffix("/")
         return is_regular(name) or (not size and is_regular(stem) and not await self.find(stem))
 
-    def _original(self, response: aiohttp.ClientResponse) -> Original:
-        sent = {name.decode().lower(): value.decode(errors="replace") for name, value in response.raw_headers}
-        headers = {name: sent[name.lower()] for name in STORED_HEADERS if name.lower() in sent}
-        headers |= {name.removeprefix(METADATA): sent[name] for name in sent if name.startswith(METADATA)}
+    async def _original(self, name: str, response: aiohttp.ClientResponse) -> Original:
+        sent = {key.decode().lower(): value.decode(errors="replace") for key, value in response.raw_headers}
+        headers = {key: sent[key.lower()] for key in STORED_HEADERS if key.lower() in sent}
+        headers |= {key.removeprefix(METADATA): sent[key] for key in sent if key.startswith(METADATA)}
         modified = mktime_tz(date) if (date := parsedate_tz(sent.get("last-modified", ""))) else 0
-        return Original(self.source, sent.get("etag", ""), headers, modified)
+        etag = sent.get("etag", "")
+        return Original(self.source, etag, headers, modified, self._has_acls and await self._is_public(name, etag))
 
-    async def write(self, name: str, payload: Payload, headers: Mapping[str, str]) -> str:
+    async def _is_public(self, name: str, etag: str) -> bool:
+        """Only if these very bytes are served with no signature, and the ACL says so. A store may ignore ACLs, and a
+        policy may admit unsigned requests from this network alone."""
+        try:
+            unsigned = await self._get(self._path(name), method="HEAD", is_signed=False)
+        except Rejected:
+            return False
+        unsigned.release()
+        if unsigned.headers.get("ETag") != etag:
+            return False
+        try:
+            async with await self._get(f"{self._path(name)}?acl") as response:
+                grants = ElementTree.fromstring(await response.read()).iterfind(".//{*}Grant")
+        except (*_ERRORS, ElementTree.ParseError) as error:
+            raise failed(self._name, error) from error
+        given = {(grant.findtext(".//{*}URI"), grant.findtext("{*}Permission")) for grant in grants}
+        return not given.isdisjoint({(_EVERYONE, "READ"), (_EVERYONE, "FULL_CONTROL")})
+
+    async def write(self, name: str, payload: Payload, headers: Mapping[str, str], *, public: bool = False) -> str:
         """Returns the new ETag. A header that is not ASCII is percent-encoded only for a store that refuses it."""
         sent = {name if name in STORED_HEADERS else METADATA + name: value for name, value in headers.items()}
+        sent |= {ACL: PUBLIC_READ} if public and self._has_acls else {}
         try:
             return await self._change("PUT", name, payload, sent)
         except Rejected as error:
@@ -241,8 +266,11 @@ class ExactBucket:
         except Rejected as error:
             raise Rejected(f"{self._prefix + name!r} in {self._name}", error.status, error.code) from error
 
-    async def _get(self, rest: str, size: int = 0, method: str = "GET") -> aiohttp.ClientResponse:
-        return await patiently(lambda: self._nodes.call(lambda node: self._send(method, node + rest), size))
+    async def _get(
+        self, rest: str, size: int = 0, method: str = "GET", *, is_signed: bool = True
+    ) -> aiohttp.ClientResponse:
+        send = partial(self._send, method, is_signed=is_signed)
+        return await patiently(lambda: self._nodes.call(lambda node: send(node + rest), size))
 
     async def _send(
         self,
@@ -251,11 +279,12 @@ class ExactBucket:
         headers: Mapping[str, str] | None = None,
         digest: bytes = NO_CONTENT,
         body: AsyncIterator[bytes] | None = None,
+        is_signed: bool = True,
     ) -> aiohttp.ClientResponse:
         response = await self._session.request(
             method,
             URL(url, encoded=True),
-            headers=await asyncio.to_thread(signed, self._config, method, url, headers, digest),
+            headers=await asyncio.to_thread(signed, self._config, method, url, headers, digest) if is_signed else None,
             data=body,
             ssl=tls_for(self._config),
             allow_redirects=False,
@@ -291,4 +320,4 @@ class AdoptedBucket(ExactBucket):
         source = config.adopt.buckets[kind]
         blobs = config.places[source.site].blobs
         assert blobs
-        super().__init__(blobs, source.bucket, source.prefix)
+        super().__init__(blobs, source.bucket, source.prefix, acls=config.kinds[kind].public_acls)

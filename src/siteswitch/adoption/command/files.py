@@ -16,7 +16,7 @@ from siteswitch.adoption.command.job import Job, Refusal, patiently
 from siteswitch.adoption.tables.database import Tables
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.keys import Head, Key
-from siteswitch.protocol.objects import recorded
+from siteswitch.protocol.objects import described, recorded
 from siteswitch.protocol.originals import FINISHED, GIVEN_BACK, SOURCE, Original, beacon_of, is_original
 from siteswitch.protocol.requests import giving_up
 from siteswitch.protocol.versions import Version
@@ -71,6 +71,10 @@ class Files:
             if revision.body and (description := recorded(revision.data, revision.body.digest)):
                 return description.headers if copied_too or not is_original(revision.data) else None
         return None
+
+    async def is_public(self, head: Head) -> bool:
+        revisions = await self._job.site.stores.revisions([(head.key, head.version)])
+        return any(described(one.data, one.body.digest).public for one in revisions if one.body)
 
     async def headers_to_write(self, head: Head) -> dict[str, str]:
         if (own := await self.own_headers(head)) is not None:

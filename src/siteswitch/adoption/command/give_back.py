@@ -91,7 +91,7 @@ class GiveBack:
             self._troubles.note(_MISNAMED, name)
         elif payload := await load_body(self._job.site.stores, (head.key, head.version), head.body):
             headers = await self._files.headers_to_write(head)
-            etag = await self._bucket.write(name, payload, headers)
+            etag = await self._bucket.write(name, payload, headers, public=await self._files.is_public(head))
             stored = await self._bucket.describe(name)
             agreed = stored if stored and stored.etag == etag else Original(source, etag, headers)
             await self._files.agree(head.key, head.version, agreed)

@@ -17,7 +17,7 @@ from siteswitch.frontends.gateway.s3.checksums import (
 from siteswitch.frontends.gateway.s3.documents import Error, number, unsupported
 from siteswitch.frontends.gateway.s3.uploads import PART_NUMBERS
 from siteswitch.guard.files import File
-from siteswitch.stores.adopted_bucket import METADATA, REDIRECT, STORED_HEADERS
+from siteswitch.stores.adopted_bucket import ACL, METADATA, PUBLIC_READ, REDIRECT, STORED_HEADERS
 
 OVERRIDES = {f"response-{name.lower()}": name for name in STORED_HEADERS if name != REDIRECT}
 OF_THE_SOURCE = "x-amz-copy-source-"
@@ -29,7 +29,7 @@ _OTHERS = "decoded-content-length sdk-checksum-algorithm checksum-mode copy-sour
 _KNOWN = {f"x-amz-{name}" for name in f"{_SIGNING} {_OTHERS} mp-object-size user-agent api-version te".split()}
 _KNOWN |= {*CHECKSUMS, REDIRECT.lower(), *(OF_THE_SOURCE + name for name in ("range", *_CONDITIONS))}
 _KNOWN_VALUES = {
-    "x-amz-acl": ("private", "bucket-owner-full-control"),
+    ACL: ("private", "bucket-owner-full-control", PUBLIC_READ),
     "x-amz-storage-class": ("STANDARD",),
     "x-amz-metadata-directive": ("COPY", "REPLACE"),
     "x-amz-tagging-directive": ("COPY", "REPLACE"),
@@ -39,14 +39,21 @@ _KNOWN_VALUES = {
 }
 
 
-def expect_supported(call: Call) -> None:
+def expect_supported(call: Call, *, public_acls: bool) -> None:
     """A client that asks for encryption, a lock or public access must not believe that it has got it."""
     if "content-range" in call.headers:
         raise unsupported("Content-Range, which would write a part of a file")
+    if asks_for_public(call) and not public_acls:
+        raise unsupported(f"{ACL}: {PUBLIC_READ}, unless the kind has `public_acls = true`")
     for name, value in call.headers.items():
         is_known = name in _KNOWN or name.startswith(METADATA) or value in _KNOWN_VALUES.get(name, ())
         if name.startswith("x-amz-") and value and not is_known:
             raise unsupported(f"{name}: {value}" if name in _KNOWN_VALUES else name)
+
+
+def asks_for_public(call: Call) -> bool:
+    """As in S3, each write gives the ACL anew, so a copy of a public file is private unless it asks too."""
+    return call.headers.get(ACL) == PUBLIC_READ
 
 
 def to_store(call: Call) -> dict[str, str]:

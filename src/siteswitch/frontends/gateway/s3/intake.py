@@ -22,22 +22,22 @@ _CHUNK = re.compile(r"([0-9a-fA-F]{1,16})(?:;chunk-signature=([0-9a-f]{64}))?")
 
 
 class Intake:
-    def __init__(self, call: Call, chain: Chain | None) -> None:
-        self._call, self._chain = call, chain
+    def __init__(self, call: Call, chain: Chain | None, most_bytes: int) -> None:
+        self._call, self._chain, self._most_bytes = call, chain, most_bytes
         self._form = call.headers.get("x-amz-content-sha256", UNSIGNED)
         self._trailers: dict[str, str] = {}
         self.md5 = hashlib.md5(usedforsecurity=False)
         self.checksums: dict[str, str] = {}
         """Those that the body has matched."""
 
-    def size(self, limit: int = bodies.MAX_BODY_BYTES) -> int:
+    def size(self) -> int:
         name = "x-amz-decoded-content-length" if self._form.startswith("STREAMING") else "content-length"
         if name not in self._call.headers and self._call.request.body_exists:
             raise Error(411, "MissingContentLength", f"The request needs {name}.")
-        return expect_size(number(self._call.headers.get(name, "0"), name, range(10**18)), limit)
+        return expect_size(number(self._call.headers.get(name, "0"), name, range(10**18)), self._most_bytes)
 
     async def document(self, name: str, *, checksummed: bool = True) -> Element:
-        self.size(_DOCUMENT_BYTES)
+        self._most_bytes = _DOCUMENT_BYTES
         return parse(b"".join([piece async for piece in (self.pieces() if checksummed else self._whole())]), name)
 
     async def pieces(self) -> AsyncIterator[bytes]:
@@ -131,7 +131,7 @@ class _Lines:
         return taken
 
 
-def expect_size(size: int, limit: int = bodies.MAX_BODY_BYTES) -> int:
+def expect_size(size: int, limit: int) -> int:
     if size > limit:
         raise Error(400, "EntityTooLarge", f"It has {size} bytes, and the limit is {limit}.")
     return size

@@ -46,7 +46,8 @@ _SWEEP_S = 60.0
 class Operations:
     def __init__(self, site: Site, guard: Guard) -> None:
         self._tasks, self._guard, self._files, self._uploads = site.tasks, guard, Files(site, guard), Uploads()
-        self._buckets = sorted(name for name, kind in site.config.kinds.items() if kind.body and not kind.render)
+        self.buckets = {name: kind for name, kind in sorted(site.config.kinds.items()) if kind.body and not kind.render}
+        self.most_bytes = site.config.gateway.max_file_bytes
         self._copies: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         """A copy goes on when its client hangs up, so its resend waits for it."""
         site.tasks.spawn(repeat("dropping abandoned uploads", self._uploads.drop_the_abandoned, _SWEEP_S))
@@ -57,7 +58,7 @@ class Operations:
             await self._guard.expect_role()
 
     def expect_valid(self, key: Key) -> Key:
-        if key[0] not in self._buckets:
+        if key[0] not in self.buckets:
             raise Error(
                 404, "NoSuchBucket", "A bucket is a kind that has a `body` and no `render`. Address it by path."
             )
@@ -66,7 +67,7 @@ class Operations:
         return key
 
     async def list_buckets(self, call: Call, body: Intake) -> web.StreamResponse:
-        buckets = [{"Name": name, "CreationDate": timestamp(0)} for name in self._buckets]
+        buckets = [{"Name": name, "CreationDate": timestamp(0)} for name in self.buckets]
         return respond("ListAllMyBucketsResult", {"Buckets": {"Bucket": buckets}})
 
     async def confirm_bucket(self, call: Call, body: Intake) -> web.StreamResponse:
@@ -78,10 +79,12 @@ class Operations:
     async def list_files(self, call: Call, body: Intake) -> web.StreamResponse:
         return await listings.list_files(self._files, call)
 
-    async def get(self, call: Call, body: Intake) -> web.StreamResponse:
+    async def get(self, call: Call, body: Intake, admit: Callable[[File], None] | None = None) -> web.StreamResponse:
         is_get = call.request.method == "GET"
 
         def choose(file: File) -> range:
+            if admit:  # It judges the very version that is sent, and before any condition can tell of it.
+                admit(file)
             headers.expect_conditions(call.headers, file)
             return headers.span_asked(call, file) or range(file.size) if is_get else range(0)
 
@@ -100,7 +103,9 @@ class Operations:
         stored, condition = headers.to_store(call), await self._condition(call)
         if body.size() > bodies.SMALL_BYTES:
             await self._guard.expect_write()
-        payload, description = await _gather(body.pieces(), lambda: f'"{body.md5.hexdigest()}"', stored, body.checksums)
+        payload, description = await _gather(
+            body.pieces(), lambda: f'"{body.md5.hexdigest()}"', stored, body.checksums, headers.asks_for_public(call)
+        )
         once = tries.idempotency_key(call, payload.digest.hex())
         store = partial(
             self._store,
@@ -175,7 +180,7 @@ class Operations:
             span = headers.span_of(asked, file.size) or range(file.size)
             if asked not in ("", f"bytes={span.start}-{span.stop - 1}"):
                 raise Error(400, "InvalidArgument", f"The range must be bytes=FIRST-LAST, below {file.size}.")
-            expect_size(len(span))
+            expect_size(len(span), self.most_bytes)
             return span
 
         key = self._source_key(call)
@@ -266,7 +271,10 @@ class Operations:
     async def begin_upload(self, call: Call, body: Intake) -> web.StreamResponse:
         await self._guard.expect_write()
         asked = call.headers.get(checksums.TYPE), checksums.asked_for(call.headers)
-        name = self._uploads.begin(Upload(call.key, headers.to_store(call), *asked))
+        public = headers.asks_for_public(call)
+        name = self._uploads.begin(
+            Upload(call.key, headers.to_store(call), *asked, public=public, most_bytes=self.most_bytes)
+        )
         return respond("InitiateMultipartUploadResult", {"Bucket": call.key[0], "Key": call.key[1], "UploadId": name})
 
     async def put_part(self, call: Call, body: Intake) -> web.StreamResponse:
@@ -312,7 +320,7 @@ class Operations:
             type_ = checksums.type_of(upload.checksum_type, call.headers.get(checksums.TYPE))
             sums = dict.fromkeys(upload.checksums, "")
             pieces = checksums.joined(map(upload.pieces, chosen), listed, call.headers, type_, sums)
-            payload, description = await _gather(pieces, lambda: etag, upload.headers, sums)
+            payload, description = await _gather(pieces, lambda: etag, upload.headers, sums, upload.public)
             try:
                 store = partial(self._store, call.key, payload, description, once, not upload.in_doubt)
                 await self._while_it_matches(call, condition, store)
@@ -363,18 +371,18 @@ class Operations:
 
 
 async def _gather(
-    pieces: AsyncIterator[bytes], etag: Callable[[], str], stored: dict[str, str], sums: dict[str, str]
+    pieces: AsyncIterator[bytes], etag: Callable[[], str], stored: dict[str, str], sums: dict[str, str], public: bool
 ) -> tuple[Payload, Description]:
     """The ETag and the checksums are known once the pieces have ended."""
     payload = await bodies.gather(watched(pieces, (blocks := BlockDigests()).update))
-    return payload, Description(payload.digest, etag(), int(time.time()), stored, blocks.digest(), sums)
+    return payload, Description(payload.digest, etag(), int(time.time()), stored, blocks.digest(), sums, public)
 
 
 async def _copy_of(call: Call, source: Opened) -> tuple[Payload, Description]:
     md5, stored = hashlib.md5(usedforsecurity=False), headers.of_a_copy(call, source.file)
     sums = dict.fromkeys(checksums.asked_for(call.headers) or source.file.description.checksums, "")
     pieces = checksums.joined([watched(source.content, md5.update)], [{}], {}, checksums.OF_THE_BYTES, sums)
-    return await _gather(pieces, lambda: f'"{md5.hexdigest()}"', stored, sums)
+    return await _gather(pieces, lambda: f'"{md5.hexdigest()}"', stored, sums, headers.asks_for_public(call))
 
 
 async def _outcome(work: Awaitable[Fields]) -> Fields | Error:

@@ -10,7 +10,8 @@ from siteswitch.frontends.gateway.s3.calls import Call
 from siteswitch.frontends.gateway.s3.documents import FAILURES, Error, unsupported
 from siteswitch.frontends.gateway.s3.intake import Intake
 from siteswitch.frontends.gateway.s3.operations import Operations
-from siteswitch.frontends.gateway.s3.signatures import Signatures
+from siteswitch.frontends.gateway.s3.public import PublicReads
+from siteswitch.frontends.gateway.s3.signatures import Signatures, signatures_in
 
 log = logging.getLogger(__name__)
 
@@ -44,6 +45,7 @@ _MOST_REQUESTS = 256
 class Service:
     def __init__(self, operations: Operations, signatures: Signatures) -> None:
         self._operations, self._signatures, self._in_hand = operations, signatures, 0
+        self._public = PublicReads(operations)
 
     async def answer(self, request: web.BaseRequest) -> web.StreamResponse:
         try:
@@ -58,10 +60,13 @@ class Service:
         return response
 
     async def _answer(self, call: Call) -> web.StreamResponse:
-        body = Intake(call, self._signatures.check(call))
+        if not signatures_in(call):
+            return await self._public.answer(call)
+        body = Intake(call, self._signatures.check(call), self._operations.most_bytes)
         if call.path != "/":
             self._operations.expect_valid(call.key)
-        headers.expect_supported(call)
+        kind = self._operations.buckets.get(call.key[0])
+        headers.expect_supported(call, public_acls=bool(kind and kind.public_acls and call.key[1]))
         operation = _operation(call)
         if self._in_hand >= _MOST_REQUESTS:
             raise Error(503, "SlowDown", f"This gateway has {_MOST_REQUESTS} requests in hand.")

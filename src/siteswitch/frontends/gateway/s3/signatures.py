@@ -50,6 +50,10 @@ class Chain:
         self.previous = given
 
 
+def signatures_in(call: Call) -> int:
+    return sum(("authorization" in call.sent, "X-Amz-Signature" in call.query, "Signature" in call.query))
+
+
 class Signatures:
     def __init__(self, config: Config) -> None:
         self.take_in(config)
@@ -64,8 +68,7 @@ class Signatures:
 
     def check(self, call: Call) -> Chain | None:
         """It vouches for the body only through `x-amz-content-sha256`, which the body's reader must check."""
-        ways = ("authorization" in call.sent, "X-Amz-Signature" in call.query, "Signature" in call.query)
-        if sum(ways) != 1:
+        if signatures_in(call) != 1:
             raise Error(403, "AccessDenied", "A request needs exactly one signature.")
         if "Signature" in call.query:
             self._check_v2(call)

@@ -14,7 +14,6 @@ from typing import IO
 
 from siteswitch.frontends.gateway.s3.documents import Error
 from siteswitch.frontends.gateway.s3.intake import expect_size
-from siteswitch.frontends.http.bodies import MAX_BODY_BYTES
 from siteswitch.payload import CHUNK_BYTES
 from siteswitch.protocol.keys import Key
 from siteswitch.runtime import clock
@@ -22,7 +21,7 @@ from siteswitch.runtime import clock
 PART_NUMBERS = range(1, 10_001)
 _MOST_OPEN = 500
 _ABANDONED_S = 3600.0
-_MOST_STAGED_BYTES = 3 * MAX_BODY_BYTES
+_MOST_STAGED_FILES = 3
 """A part that is sent again takes its room again."""
 
 
@@ -37,9 +36,18 @@ class Part:
 
 
 class Upload:
-    def __init__(self, key: Key, headers: dict[str, str], checksum_type: str | None, checksums: set[str]) -> None:
+    def __init__(
+        self,
+        key: Key,
+        headers: dict[str, str],
+        checksum_type: str | None,
+        checksums: set[str],
+        *,
+        public: bool,
+        most_bytes: int,
+    ) -> None:
         self.key, self.headers, self.checksum_type, self.used_at = key, headers, checksum_type, clock.now()
-        self.checksums = checksums
+        self.checksums, self.public, self._most_bytes = checksums, public, most_bytes
         self.in_doubt = ""
         """The ETag of a completion that may take effect. The upload can then end in no other way."""
         self.ending = asyncio.Lock()
@@ -48,9 +56,11 @@ class Upload:
         self._end = 0
 
     async def add(self, number: int, size: int, pieces: AsyncIterator[bytes], md5: Callable[[], bytes]) -> Part:
-        expect_size(size + sum(len(part.span) for other, part in self.parts.items() if other != number))
+        expect_size(
+            size + sum(len(part.span) for other, part in self.parts.items() if other != number), self._most_bytes
+        )
         span = range(self._end, self._end + size)
-        offset, self._end = span.start, expect_size(span.stop, _MOST_STAGED_BYTES)
+        offset, self._end = span.start, expect_size(span.stop, _MOST_STAGED_FILES * self._most_bytes)
         async for piece in pieces:
             self._write(offset, piece)
             offset, self.used_at = offset + len(piece), clock.now()
@@ -64,7 +74,7 @@ class Upload:
         for number, etag in named:
             if number not in self.parts or self.parts[number].md5.hex() != etag:
                 raise Error(400, "InvalidPart", f"Part {number} has not been uploaded, or has another ETag.")
-        expect_size(sum(len(self.parts[number].span) for number, _ in named))
+        expect_size(sum(len(self.parts[number].span) for number, _ in named), self._most_bytes)
         return [self.parts[number] for number, _ in named]
 
     async def pieces(self, part: Part) -> AsyncIterator[bytes]:
