@@ -95,6 +95,7 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | Page | What it decided |
 | --- | --- |
 | [inventory](inventory.md) | One inventory gives each machine its settings, secrets and units. |
+| [public-files](public-files.md) | A file is public only if its kind allows it. One command migrates both sites, and a move can wait for the application. |
 | [guard-forms](guard-forms.md) | One guard serves async code, blocking code and HTTP. |
 | [exact-tables](exact-tables.md) | An adopted table is kept exactly, or a commit or a switch is refused. |
 | [unverified-tables](unverified-tables.md) | A table that has changed is unverified until `adopt` has compared it. |

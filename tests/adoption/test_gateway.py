@@ -264,6 +264,36 @@ async def test_a_migration_runs_at_the_standby_and_then_at_the_writer_and_counts
     assert await app.agree("roles", "staff_teams") == ["(1,1)", f"({role},editor)"]
 
 
+async def test_one_command_migrates_both_sites_and_leaves_the_writer_alone_if_the_standby_fails(
+    app, gateways, tmp_path
+):
+    await app.everywhere("SET ROLE shop; CREATE TABLE prices (id int PRIMARY KEY, amount int)")
+    await app.sql(app.writer, "INSERT INTO prices VALUES (1, 5)")
+    app.configure('\n[adopt]\ntables = ["prices*"]\n')
+    app.must("adopt")
+    (script := tmp_path / "a {b} $c.sql").write_text("""BEGIN;
+        ALTER TABLE prices ADD cents int; UPDATE prices SET cents = 100 * amount; COMMIT;
+        CREATE TABLE prices_kinds (name text PRIMARY KEY); INSERT INTO prices_kinds VALUES ('net')""")
+    psql = [program("psql"), "-X", "-vON_ERROR_STOP=1"]
+    login = f"user=shop password=secret dbname={configs.DATABASE}"
+
+    def migrate(*words):
+        command = [sys.executable, "-m", "siteswitch", "-c", app.path, "--json", "--yes", "migrate", *words]
+        done = subprocess.run(command, capture_output=True, text=True)
+        return done.returncode, json.loads(done.stdout)["reason"]
+
+    code, reason = migrate("--", "true")
+    assert (code, f"never connected to {app.standby}" in reason) == (5, True)
+    code, reason = migrate("--", *psql, "-c", "UPDATE prices SET amount = amount / 0", login)
+    assert (code, f"at {app.standby}. It has not run at {app.writer}" in reason) == (5, True)
+    assert migrate("--", "no-such-tool")[0] == 2
+    code, reason = migrate("--", *psql, "-f", script, login + " host={host} port={port}")
+    assert (code, "The tool has run at both sites" in reason) == (5, True)
+    code, reason = migrate("--overwrite-standby", "--", *psql, "-c", "UPDATE prices SET cents = cents + 1", login)
+    assert code == 0, reason
+    assert await app.agree("prices", "prices_kinds") == ["(1,5,501)", "(net)"]
+
+
 @pytest.mark.parametrize("denied", ["flushdb", "set"])
 def test_no_switch_goes_to_a_site_whose_cache_cannot_be_emptied(app, gateways, denied):
     def is_ready():

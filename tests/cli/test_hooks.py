@@ -63,6 +63,31 @@ def install(lab, hooks, wait_for):
     wait_for(lambda: all(lab.run("status", "--via", site)[1].get("at_risk_keys") == 0 for site in ("east", "west")))
 
 
+def test_a_move_is_done_only_once_the_new_writers_application_is_healthy(make_lab, wait_for):
+    answers, asked = {"/west": [503, 307, 200], "/east": []}, []
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            asked.append(self.path)
+            self.send_response(answers[self.path].pop(0) if answers[self.path] else 503)
+            self.send_header("Location", "/west")
+            self.end_headers()
+
+    lab = make_lab(content=False)
+    with HTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            health = {site: f"http://127.0.0.1:{server.server_port}/{site}" for site in ("east", "west")}
+            install(lab, {"shop": {"when": ["after"], "health": health, "timeout_s": 8}}, wait_for)
+            code, moved = lab.run("switch", "--to", "west")
+            assert (code, asked) == (0, ["/west"] * 3), moved
+            code, moved = lab.run("switch", "--to", "east")
+        finally:
+            server.shutdown()
+    assert (code, moved["writer"], set(asked[3:])) == (5, "east", {"/east"})
+    assert "it was not healthy within 8 s: HTTP 503" in moved["reason"]
+
+
 def results(operation):
     return {(hook["name"], hook["when"]): hook["succeeded"] for hook in operation["hooks"]}
 

@@ -61,7 +61,7 @@ def _sockets(port):
 
 
 @contextmanager
-def seaweedfs(folder):
+def seaweedfs(folder, *, anonymous=False):
     """Two keys for one bucket: one that may do anything, and one that may only read."""
     host, secret = own_host(), secrets.token_hex(16)
     port = random.SystemRandom().choice([port for port in range(2000, 9000, 10) if not _sockets(port)])
@@ -69,6 +69,7 @@ def seaweedfs(folder):
         {"name": key, "credentials": [{"accessKey": key, "secretKey": secret}], "actions": actions}
         for key, actions in {"writer": ["Admin"], "reader": ["Read", "List"]}.items()
     ]
+    identities += [{"name": "anonymous", "actions": ["Read"]}] if anonymous else []
     (folder / "s3.json").write_text(json.dumps({"identities": identities}))
     command = [fetch_other("seaweedfs=4.18") / "weed", "server", "-dir=.", f"-ip={host}", "-master.telemetry=false"]
     command += [f"-{part}.port={port + number}" for number, part in enumerate(("master", "volume", "filer", "s3"))]

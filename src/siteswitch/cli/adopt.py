@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager
+from typing import NoReturn
 
 import click
 
@@ -41,6 +42,11 @@ def adopt(
         raise click.UsageError("Give only one of --add-keys and --remove.")
     if names and not remove:
         raise click.UsageError("Only --remove takes names. List what to adopt under [adopt] in the configuration.")
+    carry_out(session, Adopt(observe, overwrite_standby, add_keys, remove, names, why=why), [])
+
+
+def carry_out(session: Session, order: Adopt, changes: list[str]) -> NoReturn:
+    """`changes` says what the command has done so far. With any, a refusal is not one that changed nothing."""
     import uvloop
 
     from siteswitch.adoption.command import adopt as command
@@ -50,12 +56,8 @@ def adopt(
     from siteswitch.operations.run import Ended
     from siteswitch.runtime.faults import FAULTS
 
-    result: Json = {"mode": "observe" if observe else "remove" if remove else "adopt", "outcome": "done"}
+    result: Json = {"mode": "observe" if order.observe else "remove" if order.remove else "adopt", "outcome": "done"}
     result |= {"reason": "", "tables": {}, "buckets": {}, "bypasses": [], "problems": []}
-
-    order = Adopt(observe, overwrite_standby, add_keys, remove, names, why=why)
-
-    changes: list[str] = []
 
     def ending() -> Ended:
         return Ended(result["outcome"], " ".join(result["problems"][:_PROBLEMS_RECORDED]) or result["reason"])
@@ -64,13 +66,13 @@ def adopt(
         async with command.open_job(session.config, note) as job:
             result.update(tables=job.tables, buckets=job.buckets, problems=job.problems)
             job.changes = changes
-            if overwrite_standby:
-                _confirm(session, f"{job.site.name} writes. Delete the rows that only {job.site.peer_name} has?")
-            if add_keys and (effects := await command.keys_to_add(job)):
+            if order.overwrite_standby:
+                confirm(session, f"{job.site.name} writes. Delete the rows that only {job.site.peer_name} has?")
+            if order.add_keys and (effects := await command.keys_to_add(job)):
                 note(effects)
-                _confirm(session, "Add it?")
-            if remove:
-                _confirm(session, f"Stop protecting {', '.join(names) or 'every adopted table and bucket'}?")
+                confirm(session, "Add it?")
+            if order.remove:
+                confirm(session, f"Stop protecting {', '.join(order.names) or 'every adopted table and bucket'}?")
             async with recorded(job.site, order, ending):
                 with failures():
                     await command.carry_out(job, order)
@@ -104,7 +106,7 @@ _ENDINGS = {
 }
 
 
-def _confirm(session: Session, question: str) -> None:
+def confirm(session: Session, question: str) -> None:
     if not session.yes:
         need_terminal("Add --yes.")
         if not click.confirm(question, err=True):

@@ -10,7 +10,7 @@ from typing import NoReturn
 
 import click
 
-from siteswitch.cli import adopt, check, findings, install, look, orders, wording
+from siteswitch.cli import adopt, check, findings, install, look, migrate, orders, wording
 from siteswitch.cli.client import still_asking
 from siteswitch.cli.outcome import USAGE_EXIT, Failure, note, print_json
 from siteswitch.cli.session import common_options, examples
@@ -82,6 +82,7 @@ for _command in (
     check.check,
     install.init,
     adopt.adopt,
+    migrate.migrate,
     install.serve,
     install.guard,
     install.gateway,

@@ -79,6 +79,9 @@ def _contradictions(config: Config) -> Iterator[str]:
                     yield f"`places.{name}.{role}s.{node_name}` has a port outside 1 to 65535."
     if config.gateway.caches and sorted(config.gateway.caches) != config.sites:
         yield f"`gateway.caches` must name {' and '.join(config.sites)}, and nothing else."
+    for name, hook in config.hooks.items():
+        if hook.health and sorted(hook.health) != config.sites:
+            yield f"`hooks.{name}.health` must name {' and '.join(config.sites)}, and nothing else."
     for name, source in config.adopt.buckets.items():
         if name not in config.kinds or config.kinds[name].body != "blobs":
             yield f'`adopt.buckets.{name}` needs a kind of that name. Add `{name} = {{ body = "blobs" }}` to `kinds`.'

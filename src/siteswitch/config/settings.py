@@ -200,13 +200,17 @@ class Hook(Section, frozen=True):
     """A program and its arguments. It gets the event on standard input."""
     url: Secret | None = None
     """Where to POST the event."""
+    health: dict[str, Secret] = field(default_factory=dict)
+    """By site, the application's own health check. An operation is not `done` until the writer's has passed."""
     timeout_s: Annotated[float, Meta(gt=0, le=MAX_WAIT_S)] = 10
     order: int = 0
     """Of the hooks with one `when`, those with a lower number end before this one begins."""
 
     def __post_init__(self) -> None:
-        if bool(self.command) == bool(self.url):
-            raise ValueError("give either `command` or `url`")
+        if sum(map(bool, (self.command, self.url, self.health))) != 1:
+            raise ValueError("give either `command` or `url`, or else `health`")
+        if self.health and self.when != ["after"]:
+            raise ValueError('with `health`, `when` must be ["after"]')
 
 
 class Retention(Section, frozen=True):

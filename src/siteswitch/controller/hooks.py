@@ -31,6 +31,8 @@ _Emergency = operations.Failover | operations.Abort
 _EMERGENCY_S = 60.0
 """How long all its `before` hooks together may hold it up."""
 _MEND = "Mend the hook, then run the same command again."
+_UNWELL = "Look at the application at the site that now writes."
+_HEALTH_TRY_S, _HEALTH_AGAIN_S = 5.0, 0.25
 
 
 async def around(run: Run, perform: Callable[[Run], Awaitable[Ended]]) -> Ended:
@@ -55,6 +57,9 @@ async def around(run: Run, perform: Callable[[Run], Awaitable[Ended]]) -> Ended:
     failures += _failures(run, ("pause", "resume", *moments))
     if rehearsed and failures and ending.outcome == "done":
         ending = Ended("needs_attention", ending.happened, _MEND)
+    checks = {name for name, hook in run.site.config.hooks.items() if hook.health}
+    if ending.outcome == "done" and any(one.name in checks and not one.succeeded for one in run.operation.hooks):
+        ending = Ended("needs_attention", ending.happened, f"{_UNWELL} {ending.next_step}".strip())
     return Ended(ending.outcome, " ".join([ending.happened, *failures]), ending.next_step)
 
 
@@ -111,10 +116,14 @@ async def _call(config: Config, hook: Hook, event: bytes, result: HookResult, ti
         async with asyncio.timeout(timeout_s):
             if hook.url:
                 ending = await _post(hook.url.reveal(), event)
+            elif hook.health:
+                ending = await _await_health(hook, msgspec.json.decode(event)["writer"], result)
             else:
                 ending = await _execute(hook.command, event, timeout_s, environment_without(config))
     except TimeoutError:
         ending = False, f"it did not end within {round(timeout_s, 2):g} s"
+        if hook.health and result.detail:
+            ending = False, f"it was not healthy within {round(timeout_s, 2):g} s: {result.detail}"
     except aiohttp.ClientError as error:
         ending = False, type(error).__name__  # The message would quote the URL, which is often a secret.
     except (OSError, ValueError, ConfigError) as error:
@@ -127,6 +136,22 @@ async def _post(url: str, event: bytes) -> tuple[bool, str]:
     headers = {"Content-Type": "application/json"}
     async with aiohttp.request("POST", url, data=event, headers=headers, allow_redirects=False) as response:
         return 200 <= response.status < 300, f"HTTP {response.status}"
+
+
+async def _await_health(hook: Hook, writer: str | None, result: HookResult) -> tuple[bool, str]:
+    """A redirect is no pass, since it may lead to the other site. The result shows each try's answer meanwhile."""
+    if writer is None or writer not in hook.health:
+        return False, "it has no URL for a confirmed writer"
+    url, timeout = hook.health[writer].reveal(), aiohttp.ClientTimeout(_HEALTH_TRY_S)
+    while True:
+        try:
+            async with aiohttp.request("GET", url, allow_redirects=False, timeout=timeout) as response:
+                result.detail = f"HTTP {response.status}"
+                if 200 <= response.status < 300:
+                    return True, result.detail
+        except (aiohttp.ClientError, TimeoutError) as error:
+            result.detail = type(error).__name__
+        await asyncio.sleep(_HEALTH_AGAIN_S)
 
 
 async def _execute(command: list[str], event: bytes, timeout_s: float, env: dict[str, str]) -> tuple[bool, str]:

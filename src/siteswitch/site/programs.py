@@ -21,10 +21,10 @@ def of_renderers(config: Config) -> Iterator[Problem]:
 def of_hooks(config: Config) -> Iterator[Problem]:
     for name, hook in config.hooks.items():
         try:
-            if hook.url:
-                if not hook.url.reveal().lower().startswith(("http://", "https://")):
-                    yield Problem(f"hooks.{name}", "Its `url` has no scheme.", "Begin it with http:// or https://.")
-            elif not shutil.which(hook.command[0]):
+            for key, url in [("url", hook.url), *(("health", url) for url in hook.health.values())]:
+                if url and not url.reveal().lower().startswith(("http://", "https://")):
+                    yield Problem(f"hooks.{name}", f"Its `{key}` has no scheme.", "Begin it with http:// or https://.")
+            if hook.command and not shutil.which(hook.command[0]):
                 fix = "Install it beside the controllers, and make each argument an item of its own."
                 yield Problem(f"hooks.{name}", f"There is no program {hook.command[0]!r} to run.", fix)
         except ConfigError as error:

@@ -40,7 +40,7 @@ async def carry_out(job: Job, order: Adopt) -> None:
         await adopt(job, overwrite_standby=order.overwrite_standby)
 
 
-def _need_standby(job: Job, *standings: str) -> None:
+def need_standby(job: Job, *standings: str) -> None:
     state, standby = job.site.journal.state, job.site.peer_name
     if state.failover or state.sites[standby].standing not in standings:
         raise Refusal(f"{standby} has not rejoined. Run `rejoin --site {standby}` first.")
@@ -59,7 +59,7 @@ async def add_keys(job: Job, *, observing: bool, overwrite_standby: bool) -> Non
     """Only if nothing but the keys stands in the way of what follows."""
     await _check(job)
     if not observing:
-        _need_standby(job, "member")
+        need_standby(job, "member")
         await job.await_whole()
     async with job.turn():
         if observing:
@@ -92,7 +92,7 @@ async def observe(job: Job) -> None:
 
 
 async def adopt(job: Job, *, overwrite_standby: bool) -> None:
-    _need_standby(job, "member")
+    need_standby(job, "member")
     await _check(job)
     await job.await_whole()
     async with job.turn():
@@ -105,7 +105,7 @@ async def adopt(job: Job, *, overwrite_standby: bool) -> None:
 
 async def remove(job: Job, names: Sequence[str]) -> None:
     """With no names, everything."""
-    _need_standby(job, "member", "abandoned")
+    need_standby(job, "member", "abandoned")
     await job.await_whole()
     async with job.turn():
         await _remove(job, names)

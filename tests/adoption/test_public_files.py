@@ -1,0 +1,109 @@
+"""Files that anyone may read through the gateway, and its limit on their size.
+
+The lab's store has no ACLs, so tests/stores/test_acls.py reads those of an old bucket.
+"""
+
+import hashlib
+import tomllib
+from urllib.parse import quote
+
+import pytest
+import tomli_w
+from adoption.test_gateway_files import code_of, send, through_gateway
+from boto3.s3.transfer import TransferConfig
+
+from siteswitch.payload import Payload
+from siteswitch.protocol.originals import Original
+from siteswitch_lab import gateways
+
+LIMIT = 6 << 20
+
+
+def configure(app, most_bytes):
+    app.configure(gateways.settings(app.lab))
+    for path in (app.path, *map(app.path_of, ("east", "west"))):
+        table = tomllib.loads(path.read_text())
+        table["kinds"]["media"] |= {"public_acls": True, "public_prefixes": ["open/"]}
+        table["gateway"]["max_file_bytes"] = most_bytes
+        path.write_text(tomli_w.dumps(table))
+
+
+@pytest.fixture
+def media(app, request):
+    configure(app, getattr(request, "param", LIMIT))
+    with gateways.serving(app.lab, "east", app.path_of("east")):
+        yield through_gateway(app.lab, "east")
+
+
+def unsigned(media, name, method="GET", query="", **headers):
+    return send(media.lab, method, f"{media.url}/media/{quote(name)}{query}", headers)
+
+
+def test_only_a_public_file_is_served_with_no_signature(media):
+    media.put_object("shown", Body=b"for all", ACL="public-read")
+    etag = media.put_object("hidden", Body=b"secret")["ETag"]
+    media.put_object("open/any", Body=b"by its name")
+    assert unsigned(media, "shown") == unsigned(media, "shown", query="?v=3") == (200, b"for all")
+    assert unsigned(media, "shown", Range="bytes=4-") == (206, b"all")
+    assert unsigned(media, "shown", "HEAD") == (200, b"")
+    assert (unsigned(media, "open/any"), unsigned(media, "open/absent")[0]) == ((200, b"by its name"), 404)
+    denied = unsigned(media, "absent")
+    assert denied[0] == 403
+    for name, options in [
+        ("hidden", {}),
+        ("hidden", {"If-None-Match": etag}),
+        ("hidden", {"If-Match": '"other"'}),
+        ("hidden", {"Range": "bytes=99-"}),
+        ("open/../hidden", {"method": "PUT"}),
+        ("shown", {"method": "PUT"}),
+        ("shown", {"method": "DELETE"}),
+        ("shown", {"query": "?acl"}),
+        ("shown", {"query": "?response-content-type=text/html"}),
+        ("", {}),
+        ("", {"query": "?list-type=2&prefix=open/"}),
+    ]:
+        assert unsigned(media, name, **options) == denied, (name, options)
+    assert unsigned(media, "open/../hidden")[0] == 404
+    assert media.read("shown") == b"for all"
+
+    media.copy_object("copy", CopySource="media/shown")
+    media.copy_object("hidden", CopySource="media/hidden", ACL="public-read")
+    media.copy_object("shown", CopySource="media/shown", ACL="private")
+    assert [unsigned(media, name) for name in ("copy", "shown", "hidden")] == [denied, denied, (200, b"secret")]
+    assert code_of(media.put_object, "any", ACL="public-read-write") == "NotImplemented"
+
+    for name, acl in (("parts", "public-read"), ("hidden parts", "private")):
+        upload = {"UploadId": media.create_multipart_upload(name, ACL=acl)["UploadId"]}
+        part = media.upload_part(name, PartNumber=1, Body=bytes(LIMIT), **upload)
+        assert code_of(media.upload_part, name, PartNumber=2, Body=b"!", **upload) == "EntityTooLarge"
+        media.complete_multipart_upload(
+            name, MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": part["ETag"]}]}, **upload
+        )
+    assert (unsigned(media, "parts"), unsigned(media, "hidden parts")) == ((200, bytes(LIMIT)), denied)
+    assert code_of(media.put_object, "large", Body=bytes(LIMIT + 1)) == "EntityTooLarge"
+
+
+async def test_an_adopted_file_is_public_as_its_original_was(app, media):
+    async with app.guard() as opened:
+        for public in (True, False):
+            original = Original(0, '"old"', {}, 1, public)
+            await opened.put("media", f"old {public}", data=original.data(), body=Payload(b"old"))
+    for _ in ("from the stores", "from the cache"):
+        assert [unsigned(media, f"old {public}")[0] for public in (True, False)] == [200, 403]
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("media", [5 << 30], indirect=True)
+def test_a_file_of_5_gib_reaches_the_other_site(app, media, tmp_path):
+    with (path := tmp_path / "large").open("wb") as file:
+        for offset in range(0, 5 << 30, 1 << 29):
+            file.seek(offset + (1 << 29) - 8)
+            file.write(offset.to_bytes(8))
+    media.client.upload_file(str(path), "media", "large", Config=TransferConfig(multipart_chunksize=64 << 20))
+    with gateways.serving(app.lab, "west", app.path_of("west"), tls=True):
+        app.must("switch", "--to", "west", "--accept-untried")
+        found = hashlib.sha256()
+        for chunk in through_gateway(app.lab, "west").get_object("large")["Body"].iter_chunks(1 << 20):
+            found.update(chunk)
+    with path.open("rb") as file:
+        assert found.digest() == hashlib.file_digest(file, "sha256").digest()
