@@ -4,28 +4,33 @@ The lab's store has no ACLs, so tests/stores/test_acls.py reads those of an old 
 """
 
 import hashlib
+import runpy
 import tomllib
 from urllib.parse import quote
 
 import pytest
 import tomli_w
-from adoption.test_gateway_files import code_of, send, through_gateway
+from adoption.test_gateway_files import ADOPT, ON_LAB, code_of, in_store, send, through_gateway
 from boto3.s3.transfer import TransferConfig
 
-from siteswitch.payload import Payload
-from siteswitch.protocol.originals import Original
+from siteswitch.stores.adopted_bucket import ExactBucket
 from siteswitch_lab import gateways
 
 LIMIT = 6 << 20
 
 
 def configure(app, most_bytes):
-    app.configure(gateways.settings(app.lab))
+    app.configure(ADOPT + gateways.settings(app.lab))
     for path in (app.path, *map(app.path_of, ("east", "west"))):
         table = tomllib.loads(path.read_text())
         table["kinds"]["media"] |= {"public_acls": True, "public_prefixes": ["open/"]}
         table["gateway"]["max_file_bytes"] = most_bytes
         path.write_text(tomli_w.dumps(table))
+
+
+@pytest.fixture(scope="module", autouse=True)
+def _old_bucket(app):
+    runpy.run_path(str(ON_LAB))["_make_bucket"](app.lab)
 
 
 @pytest.fixture
@@ -83,18 +88,27 @@ def test_only_a_public_file_is_served_with_no_signature(media):
     assert code_of(media.put_object, "large", Body=bytes(LIMIT + 1)) == "EntityTooLarge"
 
 
-async def test_an_adopted_file_is_public_as_its_original_was(app, media):
+async def test_an_adopted_file_is_public_only_while_its_original_is(app, media, monkeypatch):
+    """The test's own guard, which copies them, is told that one is public. `adopt` then asks the real bucket."""
+
+    async def is_public(bucket, name, etag):
+        return name == "old shown"
+
+    monkeypatch.setattr(ExactBucket, "_is_public", is_public)
     async with app.guard() as opened:
-        for public in (True, False):
-            original = Original(0, '"old"', {}, 1, public)
-            await opened.put("media", f"old {public}", data=original.data(), body=Payload(b"old"))
+        for name in (names := ("old shown", "old hidden")):
+            in_store(app.lab, "east", "uploads").put_object(name, Body=b"old")
+            await opened.get("media", name)
     for _ in ("from the stores", "from the cache"):
-        assert [unsigned(media, f"old {public}")[0] for public in (True, False)] == [200, 403]
+        assert [unsigned(media, name)[0] for name in names] == [200, 403]
+    app.must("adopt")
+    assert [unsigned(media, name)[0] for name in names] == [403, 403]
 
 
 @pytest.mark.long
 @pytest.mark.parametrize("media", [5 << 30], indirect=True)
 def test_a_file_of_5_gib_reaches_the_other_site(app, media, tmp_path):
+    app.must("adopt")
     with (path := tmp_path / "large").open("wb") as file:
         for offset in range(0, 5 << 30, 1 << 29):
             file.seek(offset + (1 << 29) - 8)
