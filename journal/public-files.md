@@ -16,6 +16,7 @@ Garage has no ACLs, and SeaweedFS 4.18 keeps one that is set by `?acl` but ignor
 ## Files of 5 GiB
 
 The limit is now `gateway.max_file_bytes`. The default stays 1 GiB: an upload in parts is staged and then joined, which takes twice its size in the temporary directory, and its intent holds the watermarks while it is stored.
+One file of exactly 5 GiB was uploaded in parts, switched with, and read back whole at the other site. That took 321 s in all, on a crowded machine.
 
 ## One command for a migration
 

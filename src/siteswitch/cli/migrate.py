@@ -36,6 +36,7 @@ def migrate(session: Session, overwrite_standby: bool, why: str, command: tuple[
     from siteswitch.adoption.command.adopt import need_standby, open_job
     from siteswitch.adoption.command.job import Refusal
     from siteswitch.frontends.gateway.migrating import Stopped, at_both_sites
+    from siteswitch.guard.errors import GuardError
 
     async def run() -> None:
         async with open_job(session.config, note) as job:
@@ -45,8 +46,8 @@ def migrate(session: Session, overwrite_standby: bool, why: str, command: tuple[
 
     try:
         uvloop.run(run())
-    except Refusal as refusal:
-        raise Failure("refused", " ".join([*refusal.args, "Nothing changed."])) from refusal
+    except (Refusal, GuardError) as refusal:
+        raise Failure("refused", " ".join([*map(str, refusal.args), "Nothing changed."])) from refusal
     except Stopped as stopped:
         raise Failure("needs_attention", str(stopped)) from stopped
     adopt.carry_out(session, Adopt(overwrite_standby=overwrite_standby, why=why), ["The tool has run at both sites."])

@@ -85,6 +85,7 @@ async def at_both_sites(
 ) -> None:
     """The writer must not change a table before the standby has, so it is left alone unless that run has succeeded."""
     async with _way_into(config, writer, Guarded) as second, _way_into(config, standby, Drafting) as first:
+        await second.guard.expect_write()
         tell(f"Running it at {standby}, the standby.")
         await first.run(command, f"It has not run at {writer}. A switch is refused while {standby} has its drafts.")
         try:
