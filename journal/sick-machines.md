@@ -14,7 +14,7 @@ The watch took it for a silence of the store, and began a new incarnation. That 
 | --- | --- |
 | The watch treats `NodeSilent` as it does `Busy`: the store is running. | It removes all 23 restarted drains and both aborts of that run, by our reading. A failover's report compares incarnations in the same way. |
 | After the fence, only evidence ends a switch: a database in a new life, or a watermark that has fallen. A store that was out of sight is checked again, and has 3 s to answer. | In the simulator, a store that is down for 0.5 s at the fence, or an auditor that freezes there, no longer aborts it. |
-| A final proof stands for 1.5 s while it is checked again. | Before, a look of over 0.25 s took back a cell's answer, so all forty had to be quick at once. A proof could already be as old when its auditor was slow to answer. |
+| A final proof stands for 1.5 s while it is checked again. | Before, a look of over 0.25 s took back a cell's answer, so all forty had to be quick at once. In the simulator, eight cells whose looks take 0.3 to 1.35 s now pause for under 1.7 s, and the old switch never opened. A proof could already be as old when its auditor was slow to answer. |
 | The check, and the first writes after the move, do not try again a store that has passed. The check goes on for up to 30 s while nothing fails twice. | With a third of the databases failing at any moment, in turns, the switch is done. With only the check changed, it was aborted. |
 | A trial write tries five times after `NodeSilent`, and not twice. | It was nearly every problem that `status` showed before the third switch. Not measured. |
 | The wait before the rounds allows more for more cells: five times the versions and bytes, and 256 KiB of files for each further cell. | All three drains took 23 s or more. We infer that they sat out the 20 s for which a switch waits until the files are under a second behind, which the load's lags never allowed. Not measured at forty cells. |

@@ -70,16 +70,16 @@ def test_a_store_whose_other_nodes_answer_is_not_checked_again():
 
 
 async def beside_slow_looks(world, clients, faults, operator):
-    """In half of the cells, each look takes 0.3 to 0.7 s."""
-    dice = world.dice("slow looks")
+    """From the fence on, a look at the blob store takes 0.3 s in the first cell, and 1.35 s in the last."""
 
     async def slowly(auditor):
-        await asyncio.sleep(auditor % 2 * dice.uniform(0.15, 0.35))
+        await asyncio.sleep(0.15 + 0.075 * auditor)
 
     await asyncio.sleep(3)
-    at_west_auditors(world, "blobs.beacon", slowly)
+    world.events.tripwires["Yield"] = partial(at_west_auditors, world, "blobs.beacon", slowly)
     switch = await switch_under_load(clients, operator)
-    assert switch.outcome == "done" and switch.write_pause_seconds < 1.5
+    world.storage.weather.hold = None
+    assert switch.outcome == "done" and switch.write_pause_seconds < 1.7, switch.write_pause_seconds
 
 
 def test_the_cells_need_not_all_be_quick_at_one_moment():
