@@ -1,6 +1,6 @@
 """The emergency of forty cells, on one machine: a few cells, each with a whole cell's edits and an auditor of its own.
 
-    python cells.py FOLDER [CELLS [PAGES_IN_EACH [SECONDS_AWAY [DELAY_MS]]]]
+    python cells.py FOLDER [CELLS [PAGES_IN_EACH [SECONDS_AWAY [DELAY_MS [CARRIED]]]]]
 
 The harness's processes get the windows of forty cells, and each of their calls to a store is delayed, as on busy
 machines. They time their calls into FOLDER/trace, and this adds those up for the failover and for the rejoin.
@@ -23,14 +23,17 @@ TIMED = """
     recovery.report.cell:read_window recovery.report.cell:examine recovery.report.cell:_look
     recovery.report.examine:flaws recovery.report.examine:with_broken_links operations.report:Reporting._vouch
     operations.report:Reporting._check_unchanged operations.failover:_check_failover operations.moves:_choose_scribe
-    operations.run:Run.save recovery.promote:Promotion._take recovery.promote:Promotion._decide
-    recovery.promote:Promotion._replay scribe.promotion:Promotions.open_writes
+    operations.run:Run.save recovery.promote:Promotion._take_out_lost recovery.promote:Promotion._decide
+    recovery.promote:Promotion._apply_through recovery.promote:Promotion._record recovery.promote:rule_on_early
+    replication.trust.watch:admit scribe.promotion:Promotions.open_writes
     operations.repair:Repairs._pass operations.repair:Repairs._list operations.rejoin:_admit
     recovery.repair.cell:_Pass._may_ask_peer recovery.repair.cell:_Pass._repair_all recovery.repair.page:settle_lost
     recovery.repair.page:make_whole recovery.repair.stranded:_gather recovery.repair.means:Means.write
-    recovery.repair.listing:with_whole_links
+    recovery.repair.listing:with_whole_links recovery.repair.listing:WaitingRoom.run recovery.repair.links:unlink
+    recovery.repair.stranded:replay_write recovery.repair.means:Means.body_of replication.backlog:Backlog._look
 """
-STORES = "postgres.rows:PostgresRows postgres.casebook:PostgresCasebook cassandra:CassandraBodies s3:S3Bodies"
+STORES = "postgres.rows:PostgresRows postgres.casebook:PostgresCasebook"
+STORES += " cassandra.bodies:CassandraBodies s3.bodies:S3Bodies"
 WORK = contextvars.ContextVar("work", default="-")
 
 
@@ -79,18 +82,18 @@ def show(trace, step, origin):
     print(f"\n{step.name}: {step.end - step.start:.1f} s", step.result["counts"])
     print([(one["name"], round(one["seconds"], 2)) for one in step.result["steps"]])
     calls = defaultdict(list)
-    for file in trace.glob("west-*"):
+    for file in trace.iterdir():
         for began, took, work, name in (w for line in file.open() if len(w := line.split()) == 4):
             if 0 <= (at := float(began) - origin - step.start) <= step.end - step.start:
-                calls[file.name.split("-")[1], work, name].append((at, float(took)))
+                calls[file.name.rpartition("-")[0], work, name].append((at, float(took)))
     for (role, work, name), spans in sorted(calls.items(), key=lambda item: (item[0][:2], min(item[1]))):
         if work != "-" or name in TIMED or "!" in name:
             took, last = [took for _, took in spans], max(map(sum, spans))
             times = f"mean {sum(took) / len(took):6.3f} most {max(took):6.2f} from {min(spans)[0]:5.2f} to {last:5.2f}"
-            print(f"{role:10} {work:8} {name:38} {len(spans):6} x {times}")
+            print(f"{role:15} {work:8} {name:38} {len(spans):6} x {times}")
 
 
-def main(folder, cells=8, pages=10_000, away_s=40, delay_ms=20):
+def main(folder, cells=8, pages=10_000, away_s=40, delay_ms=20, carried=0):
     from siteswitch_lab import plan
     from siteswitch_lab.bench.emergency import survey_and_restart
     from siteswitch_lab.judge import runs
@@ -122,7 +125,8 @@ def main(folder, cells=8, pages=10_000, away_s=40, delay_ms=20):
 
     plan.name_nodes = with_auditors
     load = named_load("rough", pages * cells, pages * cells, 50 * cells, reads_per_write=0, on_loaded_keys=True)
-    with runs.lab_for(load, None, shards=cells, web=3, pages_list_files=True, carry_bytes=0) as lab:
+    bare = {} if carried else {"carry_bytes": 0}
+    with runs.lab_for(load, None, shards=cells, web=3, pages_list_files=True, **bare) as lab:
         judged = runs.run(lab, "cells", script, load, folder, untested=(PLANNED,))
     for step, origin in timed:
         show(trace, step, origin)

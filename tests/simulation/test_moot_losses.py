@@ -6,7 +6,7 @@ from steps import FILE, PAGE, lines, write
 
 from siteswitch.protocol.keys import Condition
 from siteswitch.protocol.messages.scribes import Standing
-from siteswitch.protocol.operations import Failover, Reconcile, Rejoin
+from siteswitch.protocol.operations import Audit, Failover, Reconcile, Rejoin
 from siteswitch_lab.simulation.layout import MIXED, Layout
 from siteswitch_lab.simulation.run import run_script
 from siteswitch_lab.simulation.sequences import Stage
@@ -171,6 +171,37 @@ async def fail_over_to_a_full_copy_before_a_moot_loss_is_released(world, clients
 def test_a_full_copy_does_not_revive_a_loss_that_did_not_matter():
     script = fail_over_to_a_full_copy_before_a_moot_loss_is_released
     assert run_script(script, Layout(journal_records=150)).offences == []
+
+
+async def copy_a_site_that_holds_a_moot_write_beneath_an_open_finding(world, clients, faults, operator):
+    faults.loses_data = True
+    await asyncio.sleep(3)
+    world.kill("west-auditor-0")
+    with faults.lagging("rows", 30):
+        moot = await write(clients, padding=MIXED)
+        await write(clients)  # The journal carries this one.
+        with faults.stopped("east"):
+            await operator.order(Failover("west"))
+            world.start("west-auditor-0")
+            await operator.order(Reconcile(give_up_on="east"))
+            dangling = await write(clients, FILE, "west", padding=MIXED)
+            at_once(world.storage.sites["west"].bodies["blobs"].remove([(FILE, dangling)]))
+            await operator.order(Audit())
+            await asyncio.sleep(30)  # The journal is collected.
+    await begin_to_rejoin(world)
+    assert world.events.reached["log: copying %s from %s"]
+    world.kill("west-controller-0")
+    await write(clients, FILE, "west")
+    await write(clients, FILE, "west", deleted=True)
+    await asyncio.sleep(20)
+    with faults.stopped("west"):
+        assert ("lost", moot) not in lines(world, "east", await operator.order(Failover("east")), FILE)
+    world.start("west-controller-0")
+
+
+def test_a_full_copy_drops_a_replaced_write_whatever_finding_lies_above_it():
+    script = copy_a_site_that_holds_a_moot_write_beneath_an_open_finding
+    assert run_script(script, Layout(journal_records=150, carry_bytes=MIXED)).offences == []
 
 
 async def record_a_moot_loss_again(world, clients, faults, operator):

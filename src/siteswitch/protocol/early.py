@@ -84,6 +84,11 @@ def loss_of_open(write: Intent, rulings: Rulings, unsure: Container[Version]) ->
     return Loss(replace(write, basis=write.basis or put - 1), certain=False)
 
 
+def without_parcel(write: Intent) -> Intent:
+    """For one that the journal has failed to supply. If a recovery applied it, no database may ever have had it."""
+    return replace(write, origin=UNCONFIRMED) if write.carriage == Carriage.APPLIED else write
+
+
 def _is_a_try_of(put: Intent, other: Known) -> bool:
     """The database would then have called the put a duplicate or a resend. Or it has been given up already."""
     same_request = put.request is not None and other.request == put.request

@@ -7,12 +7,16 @@ been put back from the other site, or an operator has given it up.
 
 from msgspec.structs import replace
 
-from siteswitch.protocol.journal import Intent
+from siteswitch.protocol.journal import Carriage, Intent
 
 
-def as_hole(row: Intent) -> Intent:
-    """No other write is its own origin, so a store keeps this mark with the loss."""
-    return replace(row, origin=row.version)
+def as_hole(row: Intent, transaction: Intent) -> Intent:
+    """No other write is its own origin, so a store keeps this mark with the loss.
+
+    If only a recovery has decided its transaction, the row keeps the placement. See `Loss.finding`.
+    """
+    only_placed = transaction.carriage == Carriage.APPLIED
+    return replace(row, origin=row.version, placement=transaction.placement if only_placed else None)
 
 
 def is_hole(intent: Intent) -> bool:

@@ -39,7 +39,7 @@ async def apply_transactions(
             if whole := unsealed(one, keys):
                 revisions += [row for row in whole if row.version not in held]
             else:
-                lacking += [row if row.deleted else as_hole(row) for row in missing]
+                lacking += [row if row.deleted else as_hole(row, one.intent) for row in missing]
     if lacking:
         await _stop_serving(site, lacking, through=max(some[-1].version for some in rows))
     if not await store.apply_whole(revisions, life):
