@@ -1,6 +1,7 @@
 """What many cells' recovery asks of the content store that they share, and of each other's databases."""
 
 import asyncio
+import contextlib
 from collections import Counter
 from functools import partial
 
@@ -8,6 +9,7 @@ import pytest
 from steps import until, write
 
 from siteswitch.journal.client import Journal
+from siteswitch.operations import rejoin as rejoining
 from siteswitch.protocol.keys import key_hash
 from siteswitch.protocol.operations import Failover, Rejoin
 from siteswitch.recovery.repair import means
@@ -166,6 +168,69 @@ def test_a_report_reads_only_its_own_cells_losses_and_few_of_the_bodies_that_a_s
     assert run_script(lose_rows_and_then_their_content_too, Layout(shards=2), 0).offences == []
 
 
+async def hold_one_file_back(vanishing, world, clients, faults, operator):
+    """Its watermark puts every later write in the report's window, though the content's has passed them."""
+    west, reads = world.storage.sites["west"], Counter()
+    await put_all(clients, files := [("media", f"listed-{number}") for number in range(len(PAGES))])
+    await asyncio.sleep(3)
+
+    async def count(label):
+        reads[label] += (world.loop.current.place == "west" and bool(world.state().failover)) / 2
+
+    async def counted(objects, digests=west.content.digests):
+        reads["pages"] += len(objects) * bool(world.state().failover)
+        return await digests(objects)
+
+    with faults.lagging("blobs", 60):
+        await write(clients, FILES[0], links=())
+        await each(zip(PAGES, files, strict=True), lambda pair: write(clients, pair[0], links=pair[1:]), 50)
+        await asyncio.sleep(3)
+        usual, world.storage.weather.hold, west.content.digests = world.storage.weather.hold, count, counted
+        with faults.stopped("east"):
+            if store := west.bodies.get(vanishing):
+                faults.loses_data = True
+                store.lose([one for one in store.objects if one[0] in (*PAGES[50:], *files[50:])])
+            failover = await operator.order(Failover("west", no_repair=True))
+            listed = {line.key for line in west.findings() if line.operation == failover.id}
+        world.storage.weather.hold = usual
+    if vanishing:
+        assert listed >= {FILES[0], *PAGES[50:]} and listed.isdisjoint(PAGES[:50])
+    else:
+        assert listed == {FILES[0]}
+        assert 0 < reads["pages"] < len(PAGES) / 2 and 0 < reads["blobs.get"] < len(files) / 2, reads
+
+
+@pytest.mark.parametrize("vanishing", ["", "content", "blobs"])
+def test_a_report_reads_a_sample_of_what_a_watermark_vouches_for_and_all_if_that_fails(vanishing):
+    assert run_script(partial(hold_one_file_back, vanishing), Layout(), 0).offences == []
+
+
+async def rejoin_while_later_content_is_held_up(world, clients, faults, operator):
+    with faults.lagging("rows", 60):
+        await put_all(clients, pages := PAGES[:10])
+        await fail_over(faults, operator)
+    east, admit = world.storage.sites["east"], rejoining._admit
+
+    async def admit_late(*arguments):
+        await until(lambda: all(line.state != "open" for line in world.storage.sites["west"].findings()))
+        await asyncio.sleep(3)
+        stalls.enter_context(faults.lagging("content", 60))
+        await write(clients, PAGES[-1], "west")
+        await admit(*arguments)
+
+    rejoining._admit = admit_late
+    with contextlib.ExitStack() as stalls:
+        done = await operator.order(Rejoin("east"))
+        assert (done.outcome, done.counts) == ("done", {"restored": len(pages)})
+        assert all((page, east.shard(page).head(page).version) in east.content.objects for page in pages)
+        assert all(key != PAGES[-1] for key, _ in east.content.objects)
+    rejoining._admit = admit
+
+
+def test_a_rejoin_waits_for_its_repairs_and_not_for_the_writes_that_came_after_them():
+    assert run_script(rejoin_while_later_content_is_held_up, Layout(), 0).offences == []
+
+
 async def rejoin_with_much_of_the_journal_unread(world, clients, faults, operator):
     with faults.lagging("rows", 60):
         await put_all(clients, pages := PAGES[:10])
@@ -206,13 +271,15 @@ async def rejoin_after_every_key_was_edited(world, clients, faults, operator):
     async def count(label):
         calls[label] += (world.loop.current.place == "west") / 2  # It is awaited before and after each.
 
-    usual, world.storage.weather.hold = world.storage.weather.hold, count
+    usual, world.storage.weather.hold, before = world.storage.weather.hold, count, world.state().intents
     assert (await operator.order(Rejoin("east"))).counts == {"conflict": len(PAGES)}
     world.storage.weather.hold = usual
+    assert world.state().intents - before < 10
+    assert calls["content.put"] == len(PAGES)
     assert calls["rows.copy_in"] + calls["rows.revisions"] < len(PAGES)
 
 
-def test_conflicts_share_their_calls_to_the_database():
+def test_a_conflict_costs_no_intent_and_one_copy_of_its_body_and_shares_its_calls():
     assert run_script(rejoin_after_every_key_was_edited, Layout(), 0).offences == []
 
 

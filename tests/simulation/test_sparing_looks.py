@@ -3,8 +3,13 @@
 import asyncio
 from collections import Counter
 from dataclasses import replace
+from functools import partial
 
-from siteswitch.replication import backlog
+import pytest
+from steps import until, write
+
+from siteswitch.replication import backlog, looks
+from siteswitch.runtime.tasks import each
 from siteswitch.stores.base import Busy
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
@@ -61,3 +66,33 @@ async def catch_up_beside_a_sick_replica(world, clients, faults, operator):
 
 def test_a_look_that_fails_is_repeated_only_for_a_few_of_the_writes():
     assert run_script(catch_up_beside_a_sick_replica, Layout()).offences == []
+
+
+async def catch_up_in_a_slow_store(arrived, world, clients, faults, operator):
+    """Each look takes half a second, as in a ring of forty busy machines."""
+    backlog.share_of, looks._LONG_QUEUE = lambda *_: 0.1, 100
+    west, pages = world.storage.sites["west"].content, [("page", f"Page-{number}") for number in range(800)]
+    world.kill("west-auditor-0")
+    if not arrived:
+        world.storage.sites["east"].content.on_write = lambda *_: None
+    await each(pages, lambda key: write(clients, key, links=()), 50)
+    await asyncio.sleep(3)
+    assert len(west.objects) == arrived * len(pages)
+    looked_for, began = count_looks(west), world.loop.now
+    weather, through = world.storage.weather, world.state().settled
+
+    async def slowly(label):
+        await asyncio.sleep(0.25 if label == "content.digests" else 0)  # It is awaited before and after each.
+
+    usual, weather.hold = weather.hold, slowly
+    world.start("west-auditor-0")
+    await until(lambda: min(world.storage.sites["west"].rows[0].tables.marks["content"]) >= through)
+    weather.hold = usual
+    assert len(west.objects) == len(pages)
+    assert world.loop.now - began < 8  # Forty at a time would take ten.
+    assert len(looked_for) == len(pages) if arrived else len(looked_for) < len(pages) / 2
+
+
+@pytest.mark.parametrize("arrived", [True, False])
+def test_a_long_backlog_is_looked_for_in_wide_pages_and_copied_unseen_if_it_is_absent(arrived):
+    assert run_script(partial(catch_up_in_a_slow_store, arrived), Layout(), 0).offences == []

@@ -1,4 +1,4 @@
-"""A write that only a recovery has decided, and that then cannot be had, is `maybe_lost`: it may never have committed."""
+"""A write that only a recovery decided, and that then cannot be had, is `maybe_lost`. It may not have committed."""
 
 import asyncio
 import contextlib

@@ -64,7 +64,7 @@ async def reconcile(
 async def _withhold_late(run: Run, order: operations.Reconcile, repairs: Repairs, state: State) -> Ended:
     """No conflict may leave a deleted row served. A restored database takes no transaction before its repair."""
     left = await persist(partial(apply_deleted_rows, run.site, state), UNREACHABLE_S)
-    repairs.owed = True
+    repairs.owed, repairs.all_ended_by = True, 0
     ended = await _sum_up(run, order, repairs, state.operation, await _hand_over(run, repairs))
     if not left or ended.outcome != "done":
         return ended
@@ -127,7 +127,9 @@ async def _hand_over(run: Run, repairs: Repairs) -> str:
 
     cells = (set(range(len(site.stores.cells))) if repairs.owed else repairs.peer_cells) - repairs.passed_over.keys()
     try:
-        if repairs.owed:
+        if repairs.all_ended_by:  # The clients' writes since then are no repairs.
+            repairs.written_through = repairs.all_ended_by
+        elif repairs.owed:
             await site.journal.survey()
             repairs.written_through = site.journal.tip.last
         await together([exchange(), await_peer(run, repairs.written_through, cells)])

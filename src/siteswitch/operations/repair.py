@@ -40,6 +40,8 @@ class Repairs:
         """The other site can serve the repaired keys once it holds every write up to here."""
         self.owed = False
         """The other site must hold every repair, even if another order makes it or that site has fallen silent."""
+        self.all_ended_by: Version = 0
+        """No finding was open when the journal had come this far, and none has been seen since."""
         self.passed_over = dict.fromkeys(unreported, "its part of the failover's report is not finished")
         """This site's cells that cannot be repaired now, and why."""
         self.peer_cells: set[int] = set()
@@ -71,6 +73,12 @@ class Repairs:
         finally:
             for task in counting:
                 task.cancel()
+
+    async def note_if_all_ended(self) -> None:
+        """Whoever ended a finding had made its repair first, so the journal is asked after the findings."""
+        if not await self.any_open() and not self.passed_over:
+            journal = self._site.journal
+            self.all_ended_by = journal.tip.last if journal.decisive(await journal.survey()) else 0
 
     async def _count(self, cell: int, operation: str | None = None) -> Counter[str]:
         states = Counter[str]()
@@ -139,6 +147,7 @@ class Repairs:
                 unfinished.remove(cell)
                 return 0, 0
             run.step(REPAIR)
+            self.all_ended_by = 0
             self._total += before
             last, left = before, await go_over(cell)
             unfinished.remove(cell)

@@ -65,6 +65,8 @@ class Plan(NamedTuple):
     contested: bool
     without_body: Ending
     """How its finding ends if the sites that answer lack its body."""
+    overtaken: bool = False
+    """Its key has been written since, so the database will probably refuse it."""
 
 
 def needs_history(findings: Iterable[Finding], evidence: Evidence) -> bool:
@@ -125,7 +127,7 @@ def decide(finding: Finding, evidence: Evidence) -> Ending | Plan:
     waived = tuple(sorted(one for one in _accounted_for(evidence) | _resends_below(basis, evidence) if one > basis))
     revision = replace(revision, version=version, request=intent.request, origin=intent.origin, basis=basis)
     write = Write(revision, None, intent.request or replaying(origin), origin, basis=basis, waived=waived)
-    return Plan(write, intent, contested, without_body)
+    return Plan(write, intent, contested, without_body, bool(evidence.head and evidence.head.version > basis))
 
 
 def _is_unproven(version: Version, evidence: Evidence) -> bool:

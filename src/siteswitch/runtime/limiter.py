@@ -50,6 +50,11 @@ class Limiter:
         self._slow = False
         self._scrubbing = asyncio.Lock()
 
+    def set_narrowest(self, narrowest: int) -> None:
+        if narrowest != self.narrowest:
+            self.narrowest = narrowest
+            self._window.limit = min(max(self._window.limit, narrowest), _WIDEST_TIMES * narrowest)
+
     async def in_turn(
         self, priority: Priority, request: Callable[[], Awaitable[T]], weight: int, size: Callable[[T], int]
     ) -> T:

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Sequence
-from typing import Literal
+from typing import Literal, TypeVar
 
 from siteswitch.payload import Payload
 from siteswitch.protocol.findings import by_key, is_gone
@@ -16,7 +16,11 @@ from siteswitch.stores.base import NEAREST_BYTES, Bodies, Busy, ObjectId, StoreE
 from siteswitch.stores.sharded import Stores
 
 Flaw = Literal["absent", "corrupt", "unreadable"]
+T = TypeVar("T")
+K = TypeVar("K")
+V = TypeVar("V")
 
+SAMPLE = 30
 _SHARED_ABOVE_BYTES = 1 << 20
 _RUN_BYTES = 8 << 20
 _FETCHED_AT_ONCE_BYTES = 256 << 10
@@ -84,6 +88,14 @@ async def flaws_of_each(bodies: Bodies, writes: Sequence[Intent | Head], tries: 
     return await flaws_of_each(bodies, writes, tries - 1)
 
 
+async def by_sample(check: Callable[[Sequence[T]], Awaitable[dict[K, V]]], items: Sequence[T]) -> dict[K, V]:
+    """What is wrong with things that a watermark vouches for. All are checked only if one of a sample fails."""
+    stride = max(len(items) // SAMPLE, 1)
+    if found := await check(items[::stride]):
+        found |= await check([item for number, item in enumerate(items) if number % stride])
+    return found
+
+
 def verified(heads: Iterable[Head], marks: dict[Lane, Version]) -> list[Head]:
     """Those whose bodies their store's watermark vouches for."""
     return [head for head in heads if head.body and head.version <= marks[head.body.store]]
@@ -110,9 +122,9 @@ async def _matches(stores: Stores, object_: ObjectId, body: Body) -> bool:
     return await asyncio.shield(stores.hashing[object_]) == [body.digest]
 
 
-async def broken_links(stores: Stores, links: Iterable[Link]) -> dict[Link, Store]:
+async def broken_links(stores: Stores, links: Iterable[Link], vouched: Version = 0) -> dict[Link, Store]:
     """Those that keep a row from being served."""
-    unmet = await unmet_links(stores, links)
+    unmet = await unmet_links(stores, links, vouched)
     dead = await dead_links(stores, [link for link, store in unmet.items() if store == "rows"])
     return {link: store for link, store in unmet.items() if link not in dead}
 
@@ -146,26 +158,33 @@ async def links_to_losses(stores: Stores, absent: Iterable[Link]) -> list[Link]:
     return [link for link in links if link not in dead]
 
 
-async def unmet_links(stores: Stores, links: Iterable[Link]) -> dict[Link, Store]:
-    """The links whose key is not deleted and has no whole revision here that is new enough, with the store at fault."""
+async def unmet_links(stores: Stores, links: Iterable[Link], vouched: Version = 0) -> dict[Link, Store]:
+    """The links whose key is not deleted and has no whole revision here that is new enough, with the store at fault.
+
+    Of the bodies up to the version that every cell's watermarks have `vouched` for, it reads a sample.
+    """
     listed = dict.fromkeys(link for link in links if link.version)
     heads = await stores.heads(link.key for link in listed)
-    broken: dict[Link, Store] = {}
 
-    async def check(link: Link) -> None:
+    async def at_fault(link: Link) -> Store | None:
         head = heads.get(link.key)
         if head is None or head.version < link.version:
-            broken[link] = "rows"
-        elif head.last_delete < link.version and not await _can_be_served(stores, head):
-            for older in (
-                (await stores.shard(link.key).history(link.key, data=False))[1:] if link.version < head.version else ()
-            ):
-                if older.version >= link.version and await is_whole(stores, (link.key, older.version), older.body):
-                    return
-            broken[link] = head.body.store if head.body else "rows"
+            return "rows"
+        if head.last_delete >= link.version or await _can_be_served(stores, head):
+            return None
+        history = await stores.shard(link.key).history(link.key, data=False) if link.version < head.version else []
+        for older in history[1:]:
+            if older.version >= link.version and await is_whole(stores, (link.key, older.version), older.body):
+                return None
+        return head.body.store if head.body else "rows"
 
-    await each(listed, check, at_once=64)
-    return broken
+    async def check(some: Sequence[Link]) -> dict[Link, Store]:
+        faults = await each(some, at_fault, at_once=64)
+        return {link: store for link, store in zip(some, faults, strict=True) if store}
+
+    old = {k: None for k in listed if k.key in heads and k.version <= heads[k.key].version <= vouched}
+    broken = await check([link for link in listed if link not in old])
+    return broken | await by_sample(check, list(old)) if old else broken
 
 
 async def _can_be_served(stores: Stores, head: Head) -> bool:
@@ -173,12 +192,12 @@ async def _can_be_served(stores: Stores, head: Head) -> bool:
     return bool(body and await load_nearest(stores, object_, body)) or await is_whole(stores, object_, body)
 
 
-async def with_broken_links(stores: Stores, heads: Iterable[Head]) -> dict[Key, set[Store]]:
+async def with_broken_links(stores: Stores, heads: Iterable[Head], vouched: Version = 0) -> dict[Key, set[Store]]:
     """The heads that cannot be served for want of something that they list. A conflict's line stands for those that
     wait only for it."""
     listing = [head for head in heads if head.links]
     links = [link for head in listing for link in head.links]
-    broken = await broken_links(stores, links)
+    broken = await broken_links(stores, links, vouched)
     for link in await lost_links(stores, (link for link in links if link not in broken), ["open"]):
         broken[link] = "rows"
     faults = {head.key: {broken[link] for link in head.links if link in broken} for head in listing}

@@ -27,16 +27,21 @@ def share_of(store: str, cells: int) -> float:
     return min(1, max(4 / cells, 0.1)) if store == "content" else 1
 
 
-def narrowest(store: str, cells: int) -> int:
-    return round(NARROWEST[store] * max(share_of(store, cells), 0.2))
+def narrowest(store: str, cells: int, *, serving: bool = True) -> int:
+    """A site that is not `serving` has no client to give way to, and its readers wait for it to catch up."""
+    return round(NARROWEST[store] * max(share_of(store, cells), 0.2 if serving else 0.6))
 
 
 class Limited:
     """Calls that touch no body, such as those for beacons, go straight through."""
 
     def __init__(self, name: BodyStore, bodies: Bodies, limiter: Limiter, priority: Priority) -> None:
-        self._name, self._bodies, self._narrowest = name, bodies, limiter.narrowest
+        self._name, self._bodies, self._limiter = name, bodies, limiter
         self._in_turn = partial(limiter.in_turn, priority)
+
+    @property
+    def _narrowest(self) -> int:
+        return self._limiter.narrowest
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._bodies, name)

@@ -1,9 +1,9 @@
 """What every kind of repair works with: the sites that answer, the bodies that they can supply, and the write path."""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Callable, Container, Iterable, Iterator, Sequence
-from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
 from functools import cached_property, partial
 from typing import TypeVar
@@ -17,7 +17,7 @@ from siteswitch.guard.write.writes import Receipt, Writer
 from siteswitch.payload import Payload
 from siteswitch.protocol.basis import intent_of
 from siteswitch.protocol.journal import UNCONFIRMED, Intent
-from siteswitch.protocol.keys import Condition, Head, Key, Revision, Write
+from siteswitch.protocol.keys import Condition, Head, Key, Result, Revision, Write
 from siteswitch.protocol.salvage import is_salvaged
 from siteswitch.protocol.versions import Version
 from siteswitch.replication.downloads import Downloads
@@ -28,7 +28,7 @@ from siteswitch.runtime.batcher import Batcher, runs_of
 from siteswitch.runtime.tasks import Tasks, together
 from siteswitch.site import Site
 from siteswitch.site.wholeness import load_body
-from siteswitch.stores.base import Rows, Unreadable
+from siteswitch.stores.base import Rows, StoreError, Unreadable
 from siteswitch.stores.limited import share_of
 from siteswitch.stores.sharded import Stores
 
@@ -59,7 +59,7 @@ async def over(stores: Stores, head: Head | None, write: Write) -> Write:
     return structs.replace(write, condition=unmoved, basis=basis, waived=tuple(loss.intent.version for loss in lost))
 
 
-@contextmanager
+@contextlib.contextmanager
 def repair_writer(site: Site) -> Iterator[Writer]:
     """Repairs are ordinary writes, through the guard's own write path."""
     scoped = replace(site, tasks=Tasks())
@@ -112,6 +112,13 @@ class Means:
             return None
         self.written[:] = [max([receipt.version, *self.written])]
         return receipt
+
+    async def preview(self, write: Write) -> None:
+        """Raises `ConditionFailed` if the database would, before an intent and a copy of the body are spent on it."""
+        cell = self.site.stores.cell(write.revision.key)
+        with contextlib.suppress(StoreError):  # The write itself will then say what is wrong.
+            if (await cell.rows.preview(write, self.writer.floors(cell.index))).result == Result.CONDITION_FAILED:
+                raise ConditionFailed
 
     @cached_property
     def newest(self) -> Batcher[Key, Revision | None]:

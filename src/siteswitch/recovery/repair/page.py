@@ -21,6 +21,7 @@ from siteswitch.site import Site
 from siteswitch.site.snapshot import Snapshot
 
 _RESTORED, _REPLACED = Ending("restored"), Ending("removed", REPLACED)
+_BULK_FROM = 20
 
 Mend = Callable[[Sequence[Finding], bool], Awaitable[Mended]]
 """Takes the findings, and whether to look at the other site too."""
@@ -41,7 +42,8 @@ async def repair_keys(means: Means, findings: Sequence[Finding]) -> list[Finding
 
 async def restore_keys(means: Means, findings: Sequence[Finding]) -> Repaired:
     """`repair_page`, for keys that are not rows of adopted tables."""
-    repaired = await repair_page(means, partial(replay_write, means), partial(make_whole, means), findings)
+    replay = partial(replay_write, means, in_bulk=len(findings) >= _BULK_FROM)
+    repaired = await repair_page(means, replay, partial(make_whole, means), findings)
     whole = {finding.key for finding in repaired.ended} | {listing.finding.key for listing in repaired.listing}
     left = [finding for finding in findings if finding.is_loss and finding.key not in whole]
     if left and (means.peer or means.early_from is not None):

@@ -162,12 +162,13 @@ async def _carry_out(means: Means, decision: Ending | Plan, replay: Replay) -> E
     return ending or decision.without_body
 
 
-async def replay_write(means: Means, plan: Plan) -> Ending | None:
+async def replay_write(means: Means, plan: Plan, *, in_bulk: bool = False) -> Ending | None:
+    """`in_bulk`, where the stores' work counts for more than one key's wait, it spares them the doomed replays."""
     body = await means.body_of(revision := plan.write.revision)
     if revision.body and body is None:
         return None
     try:
-        receipt = await _write_over_original(means, plan.write, body)
+        receipt = await _write_over_original(means, plan.write, body, doubted=in_bulk and plan.overtaken)
     except ConditionFailed:
         if is_original(revision.data):
             return Ending(
@@ -189,9 +190,11 @@ async def _keep_as_conflict(means: Means, revision: Revision, body: Payload | No
     return conflict_over(revision.version)
 
 
-async def _write_over_original(means: Means, write: Write, body: Payload | None) -> Receipt | None:
+async def _write_over_original(means: Means, write: Write, body: Payload | None, *, doubted: bool) -> Receipt | None:
     """A key that has only been copied from its adopted bucket since is unchanged."""
     try:
+        if doubted and not write.revision.deleted:  # The write path does this for a delete.
+            await means.preview(write)
         return await means.write(write, body)
     except ConditionFailed:
         stores, key = means.site.stores, write.revision.key

@@ -39,15 +39,15 @@ async def restore_flawed(
 
 
 class HeadStart:
-    def __init__(self, site: Site, cell: Cell) -> None:
-        self._site, self._cell = site, cell.at(Priority.RECOVERY)
+    def __init__(self, site: Site, cell: Cell, verified: Mapping[BodyStore, Version]) -> None:
+        self._site, self._cell, self._verified = site, cell.at(Priority.RECOVERY), verified
         self._waiting: dict[BodyStore, dict[Key, Intent]] = {store: {} for store in cell.bodies}
         self._changed, self._over = Signal(), False
         self.whole: set[Version] = set()
         """Their bodies were found here, or put back."""
 
     def add(self, write: Intent) -> None:
-        if write.carriage and write.body and write.body.store in self._waiting:
+        if write.carriage and write.body and write.version > self._verified.get(write.body.store, write.version):
             self._waiting[write.body.store][write.key] = write
             self._changed.notify()
 

@@ -57,13 +57,13 @@ async def report_share(site: Site, share: Share, task: Report, tally: Tally) -> 
 
     before = await insist(partial(_look, site, cell))
     start = site.journal.tip.start
-    trusted = {store: max(start, before[store].through or 0) for store in cell.bodies}
-    since = min([failover.since, *trusted.values()])
+    verified = {store: before[store].through or 0 for store in cell.bodies}
+    since = min([failover.since, *(max(start, mark) for mark in verified.values())])
     parts = share.split(passes(since, failover.opened, share))
     for left, part in zip(range(len(parts), 0, -1), parts, strict=True):
-        bodies = HeadStart(site, cell)
+        bodies = HeadStart(site, cell, verified)
         window = await bodies.during(insist(partial(read_window, site, part, failover, since, bodies.add)))
-        window.whole = bodies.whole
+        window.whole, window.verified = bodies.whole, verified
         tally.total = tally.done + left * len(window.written.keys() | window.lost.keys())
         tally.passed_over |= bool(window.waiting)
         await each(window.pages(), partial(check, window), _PAGES_AT_ONCE)

@@ -1,6 +1,7 @@
 """Holds one page of a report's keys against the stores. It changes only what it takes from the journal."""
 
 from collections.abc import Collection, Iterable, Sequence
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -20,10 +21,8 @@ from siteswitch.replication.parcels import restore
 from siteswitch.runtime.limiter import Priority
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
-from siteswitch.site.wholeness import Flaw, flaws, verified, with_broken_links
+from siteswitch.site.wholeness import SAMPLE, Flaw, by_sample, flaws, verified, with_broken_links
 from siteswitch.stores.base import Bodies, Rows
-
-_SAMPLE = 30
 
 
 def _findings_for(
@@ -96,7 +95,7 @@ async def _flaws_of_lost(bodies: Bodies, intents: Iterable[Intent]) -> dict[Vers
     """A lost write is listed whatever became of its body, which only adds a store to its line. A stall loses thousands
     in a row, so if a sample shows only stray bodies from some version on, few others from there on are read."""
     ordered = sorted(intents, key=lambda intent: intent.version)
-    stride = max(len(ordered) // _SAMPLE, 1)
+    stride = max(len(ordered) // SAMPLE, 1)
     found = await flaws(bodies, sample := ordered[::stride])
     here = [found.get(one.version) != "absent" for one in sample]
     # One that got through by itself says nothing of those before it.
@@ -132,6 +131,7 @@ async def examine(site: Site, operation: str, window: Window, keys: list[Key]) -
         if key in lost and (key not in newest or _replaces_below(newest[key]) <= lost[key][0].intent.version):
             newest[key] = lost[key][0].intent
     faults: dict[Key, set[Store]] = {key: {"rows"} for key in lost}
+    unsettled = {key for key, lines in known.items() if any(line.state == "open" for line in lines)}
 
     async def check_bodies(store: BodyStore) -> None:
         intents = [intent for intent in newest.values() if intent.body and intent.body.store == store]
@@ -144,8 +144,14 @@ async def examine(site: Site, operation: str, window: Window, keys: list[Key]) -
         for put in carried:
             rowless.pop(put.version, None)
         bodies, wanted = cell.bodies[store], [intent for intent in wanted if intent.version not in window.whole]
-        flawed, read = await together([_flaws_of_lost(bodies, rowless.values()), flaws(bodies, wanted)])
-        flawed |= read
+        # A watermark passes a body that is whole, or one that has an open finding.
+        vouched = {i.version: i for i in wanted if i.version <= window.verified[store] and i.key not in unsettled}
+        reads = [
+            _flaws_of_lost(bodies, rowless.values()),
+            flaws(bodies, [intent for intent in wanted if intent.version not in vouched]),
+            by_sample(partial(flaws, bodies), list(vouched.values())),
+        ]
+        flawed = {version: flaw for part in await together(reads) for version, flaw in part.items()}
         for version in await restore_flawed(site, cell, store, carried, flawed):
             del flawed[version]
         # A report may end long after writes have opened, and a delete since then has removed the bytes by rights.
@@ -160,7 +166,8 @@ async def examine(site: Site, operation: str, window: Window, keys: list[Key]) -
         whole[key] = replace(
             head, links=tuple(k for k in head.links if stores.shard_index(k.key) not in window.waiting)
         )
-    broken = await with_broken_links(stores, (h for key, h in whole.items() if h.version == newest[key].version))
+    current = (head for key, head in whole.items() if head.version == newest[key].version)
+    broken = await with_broken_links(stores, current, window.since)
     if window.carried and broken:
         await _restore_listed(site, {link.key for key in broken for link in whole[key].links})
         broken = await with_broken_links(stores, (whole[key] for key in broken))
