@@ -35,7 +35,12 @@ def prose(text: str) -> str:
 
 def json_line(value: object) -> str:
     """JSON on one line, in which every script stays readable."""
-    return _IN_JSON.sub(lambda match: f"\\u{ord(match[0]):04x}", _encode(value))
+    return in_json(_encode(value))
+
+
+def in_json(text: str) -> str:
+    """The same escapes, for text that is JSON already."""
+    return _IN_JSON.sub(lambda match: f"\\u{ord(match[0]):04x}", text)
 
 
 def cell(text: str) -> str:

@@ -77,3 +77,30 @@ async def test_a_cell_installs_its_own_casebook_while_the_others_are_down():
     await only(site, [1]).install()
     with pytest.raises(StoreError, match="down"):
         await site.install()
+
+
+class Counting(MemoryCasebook):
+    given = 0
+
+    async def findings(self, *arguments, **options):
+        found = await super().findings(*arguments, **options)
+        self.given += len(found)
+        return found
+
+
+@pytest.mark.parametrize("each", [False, True])
+@pytest.mark.parametrize("spread", ["evenly", "in runs", "in one cell"])
+async def test_pages_of_many_cells_are_whole_and_even_ones_read_little_twice(spread, each):
+    site = Casebooks(books := [Counting() for _ in range(8)])
+    await site.install()
+    keys = [("page", f"{number:05}") for number in range(4000 if spread == "evenly" else 16_000)]
+    if spread != "evenly":
+        keys = [key for n, key in enumerate(keys) if key_hash(key) % 8 == (n // 2000 if spread == "in runs" else 3)]
+    lines = [Finding("f", key, version, "lost", ("rows",)) for key in keys for version in (5, 6)[not each :]]
+    await site.record(lines)
+    read, after = [], None
+    while page := await site.findings("f", after=after, limit=800, each=each):
+        assert len(page) == min(800, len(lines) - len(read))
+        read, after = read + page, (page[-1].key, "f")
+    assert read == lines
+    assert spread != "evenly" or sum(book.given for book in books) < 2 * len(lines)

@@ -5,10 +5,10 @@ A finding lives in its key's cell. An operation lives in each of the first few, 
 
 import asyncio
 import copy
-import heapq
 import itertools
 from collections import Counter
 from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence
+from operator import attrgetter
 from typing import TypeVar
 
 from siteswitch.protocol.cases import Finding, FindingState
@@ -25,6 +25,7 @@ _OPERATION_COPIES = 3
 _STRAGGLER_S = 0.3
 """Once one casebook has answered, how long another is waited for that the answer can do without."""
 _PAGE, _SLOW_PAGE_S = 10_000, 3.0
+_SPARE_LINES = 30
 _WHOLE = Operation("casebook/whole", Audit(), "", 0, outcome="done")
 """Release 0.3.0 kept all findings in the first shard. This record says that a cell has been given its own."""
 _PARTIAL, _SKIP = "!", "-"
@@ -61,6 +62,11 @@ def first_lines(findings: Iterable[Finding], limit: int) -> list[Finding]:
             break
         taken += of_line
     return taken
+
+
+def _merged(parts: Iterable[list[Finding]], limit: int) -> list[Finding]:
+    identity = attrgetter("key", "operation", "version")
+    return first_lines(sorted(itertools.chain.from_iterable(parts), key=identity), limit)
 
 
 def as_one(by_shard: Sequence[Casebook]) -> Casebook:
@@ -199,11 +205,21 @@ class Casebooks:
     ) -> list[Finding]:
         by_cell = dict.fromkeys(self.cells) if keys is None else self._split(keys, lambda key: key)
 
-        async def read(cell: int) -> list[Finding]:
+        async def read(most: int, cell: int) -> list[Finding]:
             book = await self._book(cell)
-            return await book.findings(operation, states, keys=by_cell[cell], after=after, limit=limit, each=each)
+            return await book.findings(operation, states, keys=by_cell[cell], after=after, limit=most, each=each)
 
-        return first_lines(heapq.merge(*await together(map(read, by_cell)), key=lambda line: line.identity), limit)
+        # Keys are spread evenly, so each cell is first asked for little more than its share of a long page.
+        share = min(limit, round(1.3 * limit / len(by_cell)) + _SPARE_LINES) if keys is None else limit
+        parts = dict(zip(by_cell, await together(read(share, cell) for cell in by_cell), strict=True))
+        page = _merged(parts.values(), limit)
+        if share < limit:
+            # A cell that gave all it was asked for may have more that belong before the end of the page.
+            full = [cell for cell, part in parts.items() if len(part) >= share]
+            if short := [cell for cell in full if len(page) < limit or parts[cell][-1].identity < page[-1].identity]:
+                parts.update(zip(short, await together(read(limit, cell) for cell in short), strict=True))
+                page = _merged(parts.values(), limit)
+        return page
 
     async def counts(self, operation: str | None = None) -> dict[tuple[str, FindingState], int]:
         async def read(cell: int) -> Counter[tuple[str, FindingState]]:

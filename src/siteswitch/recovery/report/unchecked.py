@@ -45,7 +45,7 @@ async def _with_given_up(stored: Casebook, lines: list[Finding]) -> list[Finding
     hidden, after = dict[Key, list[Finding]](), None
     while page := await stored.findings(lines[0].operation, ["given_up"], keys=keys, after=after, each=True):
         hidden, after = hidden | by_key(page), _place(page[-1])
-    return [naming_given_up(line, hidden.get(line.key, ())) for line in lines]
+    return [naming_given_up(line, hidden[line.key]) if line.key in hidden else line for line in lines]
 
 
 class Reports:
@@ -92,9 +92,10 @@ class Reports:
         lines = await stored.findings(id_, states, after=after, limit=limit, each=each) if stored else []
         if stored and not each:
             lines = await _with_given_up(stored, lines)
-        start = bisect_right(unchecked, after, key=_place) if after else 0
-        wanted = (line for line in unchecked[start:] if not states or line.state in states)
-        lines = first_lines(heapq.merge(lines, wanted, key=_place), limit)
+        if unchecked:
+            start = bisect_right(unchecked, after, key=_place) if after else 0
+            wanted = (line for line in unchecked[start:] if not states or line.state in states)
+            lines = first_lines(heapq.merge(lines, wanted, key=_place), limit)
         # The first shard has the actors' key, and must not hide the report while it is down.
         is_down = 0 in without or (operation and 0 in operation.unchecked)
         return lines if is_down else await with_actors(self._site.stores, lines)
