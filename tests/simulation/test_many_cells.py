@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 from collections import Counter
 from functools import partial
 
@@ -14,9 +15,11 @@ from siteswitch.protocol.keys import key_hash
 from siteswitch.protocol.operations import Failover, Rejoin
 from siteswitch.recovery.repair import means
 from siteswitch.recovery.repair.listing import WaitingRoom
+from siteswitch.recovery.report.listed import ListedBodies
 from siteswitch.replication.follower import Follower
 from siteswitch.runtime.tasks import each
 from siteswitch.scribe.shards import Watermarks
+from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
 
@@ -203,6 +206,39 @@ async def hold_one_file_back(vanishing, world, clients, faults, operator):
 @pytest.mark.parametrize("vanishing", ["", "content", "blobs"])
 def test_a_report_reads_a_sample_of_what_a_watermark_vouches_for_and_all_if_that_fails(vanishing):
     assert run_script(partial(hold_one_file_back, vanishing), Layout(), 0).offences == []
+
+
+async def list_the_same_late_files_in_every_cell(silent, world, clients, faults, operator):
+    (east, west), reads, answer = world.storage.sites.values(), Counter(), ListedBodies.answer
+
+    async def count(label):
+        reads[label] += (world.loop.current.place == "west" and bool(world.state().failover)) / 2
+
+    async def refuse(*_):
+        raise StoreError("it does not answer")
+
+    with faults.lagging("blobs", 60):
+        await write(clients, late := FILES[0], links=())
+        await asyncio.sleep(1)
+        await put_all(clients, files := FILES[1:11])
+        for key, version in [one for one in east.bodies["blobs"].objects if one[0] in files]:
+            west.bodies["blobs"].objects[key, version] = east.bodies["blobs"].objects[key, version]
+        pairs = list(zip(PAGES, itertools.cycle(files)))
+        await each([(PAGES[0], late), *pairs[1:]], lambda pair: write(clients, pair[0], links=pair[1:]), 50)
+        await asyncio.sleep(1)
+        ListedBodies.answer = refuse if silent else answer
+        usual, world.storage.weather.hold = world.storage.weather.hold, count
+        with faults.stopped("east"):
+            failover = await operator.order(Failover("west", no_repair=True))
+        world.storage.weather.hold, ListedBodies.answer = usual, answer
+    assert {line.key for line in west.findings() if line.operation == failover.id} == {late, PAGES[0]}
+    assert silent or reads["blobs.get"] <= len(files) + 2, reads
+
+
+@pytest.mark.parametrize("silent", [False, True])
+def test_a_file_that_every_cell_lists_is_read_once_for_them_all(silent):
+    layout = Layout(shards=5, auditors=5)
+    assert run_script(partial(list_the_same_late_files_in_every_cell, silent), layout, 0).offences == []
 
 
 async def rejoin_while_later_content_is_held_up(world, clients, faults, operator):

@@ -8,10 +8,11 @@ from siteswitch.controller.controller import Controller
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.moves import Reach
-from siteswitch.protocol.messages.recovery import Work
+from siteswitch.protocol.messages.recovery import LookAtListed, Work
 from siteswitch.protocol.messages.scrubbing import Suspect
 from siteswitch.recovery.drain import Drains
 from siteswitch.recovery.repair.early import ReadRepair
+from siteswitch.recovery.report.listed import ListedBodies
 from siteswitch.recovery.worker import CellWorker
 from siteswitch.relay.relay import Relay
 from siteswitch.scribe.scribe import Scribe
@@ -24,12 +25,14 @@ class RecoveringAuditor(Auditor):
     def __init__(self, site: Site, name: str) -> None:
         super().__init__(site, name)
         self._worker, self._drains = CellWorker(site, self.make_way), Drains(site)
-        self._read_repair = ReadRepair(site)
+        self._read_repair, self._listed = ReadRepair(site), ListedBodies(site)
 
     async def handle(self, call: Call[Any]) -> Any:
         if isinstance(call, Suspect) and (restored := await self._read_repair.restore(call.keys)):
             rest = [key for key in call.keys if key not in restored]
             return restored + cast(list[Key], await super().handle(Suspect(rest)))
+        if isinstance(call, LookAtListed):
+            return await self._listed.answer(call)
         if isinstance(call, Reach):
             return await self._drains.handle(call)
         return await (self._worker.handle(call) if isinstance(call, Work) else super().handle(call))

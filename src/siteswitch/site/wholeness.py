@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Sequence
+from functools import partial
 from typing import Literal, TypeVar
 
 from siteswitch.payload import Payload
@@ -10,12 +11,14 @@ from siteswitch.protocol.journal import Intent, Lane, Store
 from siteswitch.protocol.keys import Body, Head, Key, Link, Revision
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime.batcher import runs_of
-from siteswitch.runtime.tasks import each
+from siteswitch.runtime.tasks import each, together
 from siteswitch.site.lost_keys import lost_links
 from siteswitch.stores.base import NEAREST_BYTES, Bodies, Busy, ObjectId, StoreError, Unreadable
 from siteswitch.stores.sharded import Stores
 
 Flaw = Literal["absent", "corrupt", "unreadable"]
+Look = Callable[[Sequence[Head]], Awaitable[set[Version]]]
+"""Stands in for `unservable`."""
 T = TypeVar("T")
 K = TypeVar("K")
 V = TypeVar("V")
@@ -122,9 +125,11 @@ async def _matches(stores: Stores, object_: ObjectId, body: Body) -> bool:
     return await asyncio.shield(stores.hashing[object_]) == [body.digest]
 
 
-async def broken_links(stores: Stores, links: Iterable[Link], vouched: Version = 0) -> dict[Link, Store]:
+async def broken_links(
+    stores: Stores, links: Iterable[Link], vouched: Version = 0, look: Look | None = None
+) -> dict[Link, Store]:
     """Those that keep a row from being served."""
-    unmet = await unmet_links(stores, links, vouched)
+    unmet = await unmet_links(stores, links, vouched, look)
     dead = await dead_links(stores, [link for link, store in unmet.items() if store == "rows"])
     return {link: store for link, store in unmet.items() if link not in dead}
 
@@ -158,7 +163,9 @@ async def links_to_losses(stores: Stores, absent: Iterable[Link]) -> list[Link]:
     return [link for link in links if link not in dead]
 
 
-async def unmet_links(stores: Stores, links: Iterable[Link], vouched: Version = 0) -> dict[Link, Store]:
+async def unmet_links(
+    stores: Stores, links: Iterable[Link], vouched: Version = 0, look: Look | None = None
+) -> dict[Link, Store]:
     """The links whose key is not deleted and has no whole revision here that is new enough, with the store at fault.
 
     Of the bodies up to the version that every cell's watermarks have `vouched` for, it reads a sample.
@@ -166,25 +173,31 @@ async def unmet_links(stores: Stores, links: Iterable[Link], vouched: Version = 
     listed = dict.fromkeys(link for link in links if link.version)
     heads = await stores.heads(link.key for link in listed)
 
-    async def at_fault(link: Link) -> Store | None:
-        head = heads.get(link.key)
-        if head is None or head.version < link.version:
-            return "rows"
-        if head.last_delete >= link.version or await _can_be_served(stores, head):
-            return None
-        history = await stores.shard(link.key).history(link.key, data=False) if link.version < head.version else []
-        for older in history[1:]:
-            if older.version >= link.version and await is_whole(stores, (link.key, older.version), older.body):
-                return None
-        return head.body.store if head.body else "rows"
+    async def has_older(link: Link) -> bool:
+        if link.version < heads[link.key].version:
+            for older in (await stores.shard(link.key).history(link.key, data=False))[1:]:
+                if older.version >= link.version and await is_whole(stores, (link.key, older.version), older.body):
+                    return True
+        return False
 
     async def check(some: Sequence[Link]) -> dict[Link, Store]:
-        faults = await each(some, at_fault, at_once=64)
-        return {link: store for link, store in zip(some, faults, strict=True) if store}
+        lacking = await (look or partial(unservable, stores))(list({heads[link.key]: None for link in some}))
+        doubted = [link for link in some if heads[link.key].version in lacking]
+        met = await each(doubted, has_older, at_once=64) if doubted else []
+        unmet = (link for link, is_met in zip(doubted, met, strict=True) if not is_met)
+        return {link: body.store if (body := heads[link.key].body) else "rows" for link in unmet}
 
-    old = {k: None for k in listed if k.key in heads and k.version <= heads[k.key].version <= vouched}
-    broken = await check([link for link in listed if link not in old])
-    return broken | await by_sample(check, list(old)) if old else broken
+    broken: dict[Link, Store] = {k: "rows" for k in listed if k.key not in heads or heads[k.key].version < k.version}
+    live = [link for link in listed if link not in broken and heads[link.key].last_delete < link.version]
+    old, new = ([k for k in live if (heads[k.key].version <= vouched) == is_old] for is_old in (True, False))
+    for found in await together([by_sample(check, old), check(new)]) if old else [await check(new)]:
+        broken |= found
+    return broken
+
+
+async def unservable(stores: Stores, heads: Sequence[Head]) -> set[Version]:
+    served = await each(heads, partial(_can_be_served, stores), at_once=64)
+    return {head.version for head, is_served in zip(heads, served, strict=True) if not is_served}
 
 
 async def _can_be_served(stores: Stores, head: Head) -> bool:
@@ -192,12 +205,14 @@ async def _can_be_served(stores: Stores, head: Head) -> bool:
     return bool(body and await load_nearest(stores, object_, body)) or await is_whole(stores, object_, body)
 
 
-async def with_broken_links(stores: Stores, heads: Iterable[Head], vouched: Version = 0) -> dict[Key, set[Store]]:
+async def with_broken_links(
+    stores: Stores, heads: Iterable[Head], vouched: Version = 0, look: Look | None = None
+) -> dict[Key, set[Store]]:
     """The heads that cannot be served for want of something that they list. A conflict's line stands for those that
     wait only for it."""
     listing = [head for head in heads if head.links]
     links = [link for head in listing for link in head.links]
-    broken = await broken_links(stores, links, vouched)
+    broken = await broken_links(stores, links, vouched, look)
     for link in await lost_links(stores, (link for link in links if link not in broken), ["open"]):
         broken[link] = "rows"
     faults = {head.key: {broken[link] for link in head.links if link in broken} for head in listing}

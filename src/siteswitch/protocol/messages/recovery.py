@@ -3,7 +3,7 @@
 from msgspec import Struct, field
 
 from siteswitch.protocol.journal import State, Store
-from siteswitch.protocol.keys import Cells, Key, key_hash
+from siteswitch.protocol.keys import Cells, Head, Key, key_hash
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.versions import Version
 
@@ -104,3 +104,10 @@ class Work(Call[Tally]):
     attempt: str
     share: Share
     task: Task
+
+
+class LookAtListed(Call[list[Version]]):
+    """For another cell's part of a failover's report: which of these heads' bodies cannot be served."""
+
+    opened: Version
+    heads: list[Head]

@@ -8,16 +8,16 @@ from msgspec.structs import replace
 from siteswitch.config import BodyStore
 from siteswitch.protocol.cases import Finding, newest_by_key, promotion_notes
 from siteswitch.protocol.findings import by_key
-from siteswitch.protocol.journal import STORES, Carriage, Intent, Loss, Store
+from siteswitch.protocol.journal import STORES, Intent, Loss, Store
 from siteswitch.protocol.keys import Head, Key
 from siteswitch.protocol.lost_writes import REPLACED, Dossier, is_moot, is_outdated, newest_by_epoch
 from siteswitch.protocol.versions import Version
 from siteswitch.recovery.report.actions import with_actions
 from siteswitch.recovery.report.carried import restore_flawed
+from siteswitch.recovery.report.listed import lacking_listed
 from siteswitch.recovery.report.window import Window
 from siteswitch.replication.bodies import intents_of, missing_bodies
 from siteswitch.replication.losses import finding_of, transaction_note
-from siteswitch.replication.parcels import restore
 from siteswitch.runtime.limiter import Priority
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
@@ -79,16 +79,6 @@ async def _vanished_among(site: Site, operation: str, keys: set[Key]) -> list[Fi
     now = await site.stores.heads(intent.key for intent in gone)
     current = [intent for intent in gone if now.get(intent.key) == heads[intent.key]]
     return [Finding(operation, i.key, i.version, "dangling", (i.body.store,)) for i in current if i.body]
-
-
-async def _restore_listed(site: Site, keys: set[Key]) -> None:
-    """Their own part of the report may not have come to them yet."""
-    heads = (await site.stores.heads(sorted(keys))).values()
-    for store in site.stores.bodies:
-        lacking = await missing_bodies(site.stores, store, intents_of(heads, store))
-        for cell in site.stores.cells:
-            puts = [replace(i, carriage=Carriage.SENT) for i in lacking if site.stores.shard_index(i.key) == cell.index]
-            await restore(site, cell, store, puts)
 
 
 async def _flaws_of_lost(bodies: Bodies, intents: Iterable[Intent]) -> dict[Version, Flaw]:
@@ -167,10 +157,7 @@ async def examine(site: Site, operation: str, window: Window, keys: list[Key]) -
             head, links=tuple(k for k in head.links if stores.shard_index(k.key) not in window.waiting)
         )
     current = (head for key, head in whole.items() if head.version == newest[key].version)
-    broken = await with_broken_links(stores, current, window.since)
-    if window.carried and broken:
-        await _restore_listed(site, {link.key for key in broken for link in whole[key].links})
-        broken = await with_broken_links(stores, (whole[key] for key in broken))
+    broken = await with_broken_links(stores, current, window.since, partial(lacking_listed, site, window.opened))
     faults |= broken
     findings = await _vanished_among(site, operation, {link.key for key in broken for link in whole[key].links})
     for key, intent in newest.items():

@@ -27,8 +27,9 @@ _VERSIONS_PER_PASS = 220_000
 
 @dataclass
 class Window:
-    since: Version = 0
+    since: Version
     """It has the writes above this, up to which every cell's stores had been verified."""
+    opened: Version
     verified: dict[BodyStore, Version] = field(default_factory=dict)
     """This cell's own watermarks. One file that never came holds `since` back, but not the mark of the content."""
     written: dict[Key, Intent] = field(default_factory=dict)
@@ -104,7 +105,7 @@ async def read_window(
     on_write: Callable[[Intent], None] = lambda _: None,
 ) -> Window:
     """It reads on until the cell has been promoted, so most of it is read while that is still under way."""
-    journal, window, now = site.journal, Window(since), failover
+    journal, window, now = site.journal, Window(since, failover.opened), failover
     # What every keeper has collected since was verified here.
     start = max(since, min((tip.start for tip in journal.tips.values()), default=0))
     past, ledger = await site.feed.recall(start, share.cell, failover.opened)
