@@ -170,10 +170,23 @@ async def rule_on_early(
     """
     if not (early := [intent for intent in absent if may_apply(intent, state)]):
         return Rulings({}, {}), set()
-    found, unsure = await _unpack(site, cell, state, early, promised=state.epoch)
-    first = await cell.rows.remembered([put.request for put in early if put.request])
+    # The database is asked while a far keeper is, since a failover's writes wait for both.
+    parcels = site.tasks.spawn(_unpack(site, cell, state, early, promised=state.epoch))
+    try:
+        first, known = await _evidence(cell, early, absent, elsewhere)
+        found, unsure = await parcels
+    finally:
+        parcels.cancel()
     puts = [put for put in early if put.version in found and first.get(put.request or b"", put.version) == put.version]
-    known: dict[Key, list[Known]] = {put.key: [] for put in puts}
+    return rule_on(absent, {put.version for put in puts}, known), unsure
+
+
+async def _evidence(
+    cell: Cell, early: Sequence[Intent], absent: Sequence[Intent], elsewhere: Iterable[Loss]
+) -> tuple[dict[bytes, Version], dict[Key, list[Known]]]:
+    """The writes that are remembered for these puts' requests, and those that are known of their keys."""
+    first = await cell.rows.remembered([put.request for put in early if put.request])
+    known: dict[Key, list[Known]] = {put.key: [] for put in early}
     late = {intent.version for intent in absent}  # The old site's rows may still be arriving.
     applied = min((await cell.rows.marks())["tombstones"])  # Up to here, a request that is not remembered has expired.
     for history in await each(known, lambda key: cell.rows.history(key, data=False), at_once=6):
@@ -184,4 +197,4 @@ async def rule_on_early(
     for loss in (*await cell.rows.losses_above([(key, 0) for key in known]), *elsewhere):
         if loss.intent.key in known:
             known[loss.intent.key].append(Known(loss.intent.version, loss.intent.request, loss.certain))
-    return rule_on(absent, {put.version for put in puts}, known), unsure
+    return first, known
