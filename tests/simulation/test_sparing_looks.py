@@ -8,7 +8,7 @@ from functools import partial
 import pytest
 from steps import until, write
 
-from siteswitch.replication import backlog, looks
+from siteswitch.replication import backlog
 from siteswitch.runtime.tasks import each
 from siteswitch.stores.base import Busy
 from siteswitch_lab.simulation.layout import Layout
@@ -70,7 +70,7 @@ def test_a_look_that_fails_is_repeated_only_for_a_few_of_the_writes():
 
 async def catch_up_in_a_slow_store(arrived, world, clients, faults, operator):
     """Each look takes half a second, as in a ring of forty busy machines."""
-    backlog.share_of, looks._LONG_QUEUE = lambda *_: 0.1, 100
+    backlog.share_of = lambda *_: 0.1
     west, pages = world.storage.sites["west"].content, [("page", f"Page-{number}") for number in range(800)]
     world.kill("west-auditor-0")
     if not arrived:
@@ -90,9 +90,9 @@ async def catch_up_in_a_slow_store(arrived, world, clients, faults, operator):
     weather.hold = usual
     assert len(west.objects) == len(pages)
     assert world.loop.now - began < 8  # Forty at a time would take ten.
-    assert len(looked_for) == len(pages) if arrived else len(looked_for) < len(pages) / 2
+    assert len(looked_for) == len(pages)
 
 
 @pytest.mark.parametrize("arrived", [True, False])
-def test_a_long_backlog_is_looked_for_in_wide_pages_and_copied_unseen_if_it_is_absent(arrived):
+def test_a_long_backlog_is_looked_for_in_wide_pages_while_the_store_is_prompt(arrived):
     assert run_script(partial(catch_up_in_a_slow_store, arrived), Layout(), 0).offences == []

@@ -1,4 +1,4 @@
-"""How many of a backlog's writes are looked for at once, and when looking costs more than it saves.
+"""How many of a backlog's writes are looked for at once.
 
 One look follows another, so a page's size and the store's latency set the pace of catching up. In a store that all
 cells share, each has its usual allowance, and more for as long as the store answers promptly.
@@ -15,10 +15,6 @@ _PARTS = 4
 _WIDEST_TIMES = 4
 _PROMPT_S, _SLOW_S = 1.5, 3.0
 """Cassandra gives a read up after 5 s."""
-_LONG_QUEUE = 1_000
-_MOSTLY = 0.8
-"""A look costs Cassandra two reads, and a needless copy up to six synced writes."""
-_SKIPPED_TIMES = 4
 
 
 class Looks:
@@ -28,24 +24,14 @@ class Looks:
         self._widest = min(_WIDEST_TIMES * self.usual, _PAGE[store])
         self.part = self.usual // _PARTS if share < 1 else self.usual
         self.page = self.usual // _PARTS
-        self._to_skip = 0
 
     def note_failure(self) -> None:
-        self.page, self._to_skip = max(self.page // _PARTS, self.least), 0
+        self.page = max(self.page // _PARTS, self.least)
 
-    def note_answer(self, asked: int, absent: int, took_s: float) -> None:
-        if asked >= self.page:
-            self._to_skip = _SKIPPED_TIMES * asked if absent >= _MOSTLY * asked else 0
+    def note_answer(self, asked: int, took_s: float) -> None:
         if self._store == "content" and took_s > _SLOW_S:
             self.page = max(self.page // 2, self.usual // _PARTS)
         elif took_s > _PROMPT_S and self.page > self.usual:
             self.page = max(self.page // 2, self.usual)
         elif asked >= self.page:
             self.page = min(2 * self.page, self._widest if took_s <= _PROMPT_S else self.usual)
-
-    def skip(self, writes: int, behind_them: int) -> bool:
-        """Whether to copy these unseen, as after an outage that has left nearly all absent. Writing content twice does
-        no harm. A second upload of a file would hide the first for a moment."""
-        if skipped := self._store == "content" and behind_them >= _LONG_QUEUE and self._to_skip >= writes:
-            self._to_skip -= writes
-        return skipped
