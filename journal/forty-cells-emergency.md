@@ -63,7 +63,7 @@ Run C's lacked 500,000 bodies, each written to six replicas, since Cassandra sen
 
 | Not taken | Why |
 | --- | --- |
-| [Ask the database before replaying onto a changed key](forty-cells-emergency/preview.patch) | Built. 200 conflicts took no intent and 200 copies of a body, for 200 and 400. But eleven scripts of second faults need a doomed replay in flight, which it makes a narrow race, so the seeds would seldom reach that either. Only 17% of run C's findings were conflicts. |
+| Ask the database before replaying onto a changed key | Built, and [taken later](forty-cells-recovery.md#the-repair). 200 conflicts took no intent and 200 copies of a body, for 200 and 400. But eleven scripts of second faults need a doomed replay in flight, which it makes a narrow race, so the seeds would seldom reach that either. Only 17% of run C's findings were conflicts. |
 | Render the old site's content from its own rows | It spares the link and the writer's reads, but not the six writes. One machine could not show what it gains. |
 | Steer the replays by their latency | The old site's copies keep Cassandra at the very lateness at which they would yield. With a fixed allowance, the copies yield to them. |
 

@@ -9,4 +9,4 @@ A site that follows the journal drops a moot write whatever lies above it. So th
 
 **Fix.** `moot_among` releases a replaced write that neither site has ever listed. This is one more case in rules that should become one table of states for each lost write.
 
-**Test.** Seed 115 in [test_seeds.py](../../tests/simulation/test_seeds.py) fails without the fix. It has no script of its own, so a change of timing may take the seed off this path. An independent check only read the fix.
+**Test.** `test_a_full_copy_drops_a_replaced_write_whatever_finding_lies_above_it`, in [test_moot_losses.py](../../tests/simulation/test_moot_losses.py), fails without the fix.

@@ -49,7 +49,7 @@ The goal was 1,700. Only 364 ran, since they waited whenever the machine's load 
 | Seed | Fault | End |
 | --- | --- | --- |
 | 7100046, plain | [The journal was collected on the marks of a restored database](../bugs/journal-collected-on-stale-marks.md), which lost acknowledged writes. | Fixed, and the seed then passed. |
-| 7100292, `--lose-data` | A false alarm. A transaction was placed, and the power failed before it committed. The writer's database was restored twice. A failover then decided the transaction, could not read its values, and listed its rows as `lost`, where `maybe_lost` is true. We infer that its sealing key had gone with a restore. | Open. The report says that it is incomplete. |
+| 7100292, `--lose-data` | A false alarm. A transaction was placed, and the power failed before it committed. The writer's database was restored twice. A failover then decided the transaction, could not read its values, and listed its rows as `lost`, where `maybe_lost` is true. Its sealing key had gone with a restore. | [Fixed](../bugs/applied-write-listed-as-lost.md), and the seed then passed. |
 
 Two failures in 364 is about the rate of 0.6.1.
 
