@@ -135,15 +135,15 @@ A late cell's reads then wait for up to 2 s, and its writes for 4, as do those o
 
 The report and the order's answer still wait 2 s for a late cell. A cell's report that has passed over another's keys must be written again.
 
-## Conditional puts in one round trip: built, and not yet in the product
+## Conditional puts in one round trip
 
-[variants/early-conditions.patch](variants/early-conditions.patch), against `c8821612`, takes a conditional put with no rival from a median of 192 ms to 102. An unconditional one takes 100.
+In the simulator, a conditional put with no rival went from a median of 192 ms to 102. An unconditional one takes 100.
 
 The scribe lets such a put be early only if no other write of its key is open. The guard looks at the head once it has its version, and sends the parcel only if the condition holds.
 No lower write can commit any more, so a recovery may treat the put as having no condition, and needs no new rule. If the look fails, the guard gives that version up, which is safe at once since it has no parcel, and goes the usual way.
 
 - `model/carried.pml` holds with it, and fails without each of three safeguards. The simulator now checks an applied put's condition, and its scripts fail without the look and without the rule on rivals.
-- An independent reading found one hole, which the patch closes: a frozen guard could read a deposed primary under the floors that it knew before.
+- An independent reading found one hole, now closed: a frozen guard could read a deposed primary under the floors that it knew before.
 - Seeds 200 to 216 ran with every put carried. The last raised an alarm that was the simulator's own: it booked an applied transaction to the site that applied it, and so saw a move within an epoch.
 - It has not run on real stores, nor with `--bursts`, where resends meet conditions. Two tests of test_carried.py used a condition to keep a put from being early, and other modules may too.
 - It has one price. An incomplete failover lists a conditional put that was acknowledged in the last round trip, as it does an unconditional one, where today it has that put's outcome.

@@ -85,8 +85,3 @@ At 18 s the try is given up, and begins no further step. It is called refused on
 A caller that is cancelled gives its try up in the same way. [test_waves.py](../tests/simulation/test_waves.py) hangs each call in turn, and then either frees it or fails over.
 
 A reviewer ran nine seeds in which a third of the writes met a deadline of at most 0.3 s, and no promise broke. They also found that a resend whose verdict of "duplicate" came in the last 2 s was told that it had been withdrawn. The suite's own seeds never reach 20 s.
-
-## Room for what comes next
-
-- **A conditional put in one round trip** changes what `Try.waits` gives for it, and so when it needs `WITHDRAW`. `LOOK` would move ahead of `SHIP` in the route.
-- **A large put that is acknowledged once the standby has its body** is one more `Wait`, and a step beside `STORE`.

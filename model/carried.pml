@@ -27,6 +27,7 @@ typedef Write {
     bool parcel;   /* is safe */
     bool early;
     byte epoch;    /* the failovers before its intent */
+    bool looked;   /* its guard has seen that its condition holds, or need not look */
     bool stray;    /* a copy of an intent, whose version no guard was told */
     mtype verdict = none;
     bool resent;
@@ -90,8 +91,15 @@ inline check() {
 inline intend(carried) {
     w[last].epoch = failovers;
     w[last].early = carried && !w[last].deletes;
-#ifndef CONDITIONAL_PUT_EARLY
-    w[last].early = w[last].early && !w[last].conditional;
+#ifndef CONDITIONAL_PUT_EARLY_BESIDE_A_RIVAL
+    for (u : 1 .. last - 1) { w[last].early = w[last].early && (!w[last].conditional || w[u].fate != none) }
+#endif
+#if defined(NO_LOOK)
+    w[last].looked = true;
+#elif defined(LOOK_BEFORE_THE_VERSION) /* It held at some earlier time. */
+    w[last].looked = !(w[last].early && w[last].conditional) || !w[last].expected || w[w[last].expected].row;
+#else
+    w[last].looked = !(w[last].early && w[last].conditional);
 #endif
 #ifndef TWO_TRIES_EARLY
     for (u : 1 .. last - 1) {
@@ -177,6 +185,14 @@ inline decide() {
     }
 }
 
+/* If it fails, the guard gives the version up with no parcel, and waits for nothing. */
+inline look(i) {
+    head = 0;
+    EACH(u) { head = (w[u].row -> u : head) }
+    w[i].looked = head == w[i].expected && !w[head].deletes;
+    w[i].stray = !w[i].looked; w[i].verdict = (w[i].looked -> none : fails)
+}
+
 /* A relay sends a parcel without asking the scribe, and outlives its term. So the parcel may become safe after its put's
    verdict and outcome, and only the keepers' promises stop it. */
 #ifdef KEPT_AFTER_THE_SEAL
@@ -187,9 +203,10 @@ inline decide() {
 
 #define MAY_RETRY(i) (!w[i].retried && (KEYED || TOLD_REFUSED(i)))
 #define STEPS(i) \
-    :: d_step { !deciding && i <= last && w[i].early && !w[i].stray && !w[i].parcel && UNSEALED(i); \
+    :: d_step { !deciding && i <= last && w[i].early && !w[i].stray && !w[i].parcel && w[i].looked && UNSEALED(i); \
                 w[i].parcel = true; check(); skip } \
-    :: d_step { !deciding && i <= last && w[i].fate == none && w[i].verdict == none; judge(i); check(); skip } \
+    :: d_step { !deciding && i <= last && w[i].fate == none && w[i].verdict == none && w[i].looked; judge(i); check(); skip } \
+    :: d_step { !deciding && i <= last && w[i].fate == none && w[i].verdict == none && !w[i].looked; look(i) } \
     :: d_step { !deciding && i <= last && w[i].fate == none && w[i].verdict == none; w[i].verdict = fails } \
     :: d_step { !deciding && i <= last && w[i].fate == none && w[i].verdict != none; \
                 w[i].fate = (w[i].verdict == commits -> committed : refused); check(); skip } \

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from dataclasses import replace
 from functools import partial
+from unittest import mock
 
 import pytest
 from steps import FILE, PAGE, until
@@ -181,11 +182,11 @@ async def time_puts(trips, scene):
     puts = [await scene.put(condition=Condition(one_of=(first.version,))), await scene.put(**BARE), await scene.put()]
     await scene.operator.order(Switch("west"))
     puts.append(await scene.put(site="west", idempotent=True))
-    assert [int((put.end - put.start) / 0.25) for put in puts] == [2, 2, trips, trips]
+    assert [int((put.end - put.start) / 0.25) for put in puts] == [trips, 2, trips, trips]
 
 
 @pytest.mark.parametrize(("early", "trips"), [(True, 1), (False, 2)])
-def test_an_unconditional_carried_put_takes_one_round_trip_if_it_may_be_early(early, trips):
+def test_a_carried_put_takes_one_round_trip_if_it_may_be_early(early, trips):
     layout = replace(CARRYING, round_trip_seconds=0.25, acknowledge_early=early)
     assert offences(partial(time_puts, trips), layout) == []
 
@@ -372,8 +373,9 @@ async def pin_an_open_file(scene):
     scene.stall()
     held = scene.hold_next_put(0)
     scene.lose_outcomes(held.__contains__)
-    scene.put(condition=Condition(exists=False))
-    await asyncio.sleep(0.15)
+    with mock.patch("siteswitch.guard.write.parcels.allows_early", return_value=False):
+        scene.put(condition=Condition(exists=False))
+        await asyncio.sleep(0.15)
     page = await scene.put(PAGE, links=(FILE,))
     async with scene.failed_over():
         assert (page.outcome, page.carried, await scene.shown(PAGE)) == ("acknowledged", False, "unavailable")

@@ -287,7 +287,7 @@ class Config(Section, frozen=True, dict=True):
     slices: Annotated[int, Meta(ge=1, le=1024)] = 2
     """How many parts each shard's keys are split into for the auditors. Fixed once the stores hold data."""
     acknowledge_early: bool = True
-    """With a witness, an unconditional carried put waits for one round trip, not two. See `protocol/early.py`."""
+    """With a witness, a carried put with no rival waits for one round trip, not two. See `protocol/early.py`."""
     carry_bytes: CarryBytes = 256 << 10
     """The largest put whose data rides in the journal, so that no failover loses it. With 0, none does."""
     detection_seconds: Annotated[float, Meta(ge=0.5, le=2)] = 0.7

@@ -1,7 +1,11 @@
 """Which puts may be acknowledged before their outcome is safe, and what a recovery owes to those.
 
-An *early* put is a client's unconditional put whose parcel is safe. Its guard acknowledges it as it commits, unless the
-database took it for the resend of a lost write. Every other answer to it, and any retry, waits for its safe outcome.
+An *early* put is a client's put whose parcel is safe, and whose condition, if it has one, holds for good. Its guard
+acknowledges it as it commits, unless the database took it for the resend of a lost write. Every other answer to it, and
+any retry, waits for its safe outcome.
+
+A condition holds for good if no other write of the key was open when the put got its version, and the guard then saw it
+hold. No write below that version can commit any more. The guard sends the parcel only after that look.
 
 So an early put with no outcome may have been acknowledged, and has been refused to nobody. A failover or a database's
 restart applies it, unless what is known proves that it was not acknowledged. model/carried.pml checks these rules.
@@ -39,10 +43,14 @@ def allows_early(state: State) -> bool:
     return len(state.voters) > 2 and not state.voids
 
 
-def may_be_early(put: Intent, state: State, open_requests: Container[bytes], last_loss: Version) -> bool:
+def may_be_early(
+    put: Intent, state: State, open_requests: Container[bytes], open_keys: Container[Key], last_loss: Version
+) -> bool:
     """Of two open tries, no recovery could tell which had committed. And only a database that has been given every
     loss can tell that a put is the resend of one."""
     knows_losses = not state.untold and state.sites[state.writer].marks.get("tombstones", 0) >= last_loss
+    if put.conditional and (put.key in open_keys or not knows_losses):
+        return False
     return allows_early(state) and (not put.request or (knows_losses and put.request not in open_requests))
 
 

@@ -27,6 +27,8 @@ class Step(IntEnum):
     DATE = auto()
     PIN = auto()
     """The versions of the keys that it lists are looked up, for its parcel."""
+    FORESEE = auto()
+    """Its key's head is read, since no parcel of an early put may leave unless its condition holds for good."""
     SHIP = auto()
     """Its parcel leaves, and its intent becomes safe."""
     VET = auto()
@@ -105,6 +107,7 @@ def intent_for(write: Write, links: Sequence[Key], carriage: Carriage) -> Intent
         carriage=carriage,
         sealed_actor=write.sealed_actor,
         lists=tuple(sorted(set(map(key_hash, listed)))) if listed else (),
+        conditional=carriage == Carriage.EARLY and write.condition is not None,
     )
 
 
@@ -132,6 +135,8 @@ class Try:
         """If it goes no further, nothing can make it take effect. Only then may it be called refused."""
         self.was_withdrawn = False
         """`WITHDRAW` has sent the journal its fate."""
+        self.is_doubted = False
+        """The next try is to wait for the database's verdict."""
         self._is_doomed = self._is_given_up = self._is_awaited = False
 
     def leaves(self, step: Step) -> bool:
@@ -155,6 +160,12 @@ class Try:
         """For `PIN`, `RECALL` and `STORE`."""
         self.row = row
         self._go_on()
+
+    def foreseen(self, *, holds: bool) -> None:
+        if holds:
+            self._go_on()
+        else:  # With no parcel, no recovery can apply it.
+            self.fate, self.is_doubted, self.step = Fate.REFUSED, True, Step.DONE
 
     def shipped(self, carriage: Carriage) -> None:
         self.carriage = carriage
@@ -247,6 +258,8 @@ class Try:
     def _needs_a_look(self) -> bool:
         """A trial must go the whole way."""
         is_conditional_put = self.row.condition is not None and not self.intent.deleted
+        if self.intent.conditional and self.row.condition == self.sent.condition:
+            return False
         return is_conditional_put and self.author.may_well_fail and self.write.request != TRIAL
 
     def _needs_storing(self) -> bool:
@@ -257,6 +270,7 @@ class Try:
 _ROUTE: tuple[tuple[Step, Callable[[Try], object]], ...] = (
     (Step.DATE, lambda it: it.write.dated),
     (Step.PIN, lambda it: it.intent.carriage and it.links),
+    (Step.FORESEE, lambda it: it.intent.conditional),
     (Step.SHIP, lambda it: it.intent.carriage),
     (Step.VET, lambda it: it._needs_vetting()),
     (Step.LOOK, lambda it: it._needs_a_look()),

@@ -10,6 +10,7 @@ from siteswitch.protocol.early import allows_early
 from siteswitch.protocol.journal import Carriage, State
 from siteswitch.protocol.keys import Write
 from siteswitch.protocol.versions import Version
+from siteswitch.protocol.writing import is_repair
 from siteswitch.replication.bodies import body_size
 from siteswitch.replication.parcels import Contents, pack
 from siteswitch.runtime import clock, sealing
@@ -31,8 +32,8 @@ class Packer:
         self._asking: dict[int, asyncio.Task[None]] = {}
         self._asked_at: dict[int, float] = {}
 
-    async def wish(self, put: Write, state: State | None) -> Carriage:
-        """The scribe may grant less."""
+    async def wish(self, put: Write, state: State | None, *, doubted: bool = False) -> Carriage:
+        """The scribe may grant less. An earlier try has `doubted` its condition."""
         if (revision := put.revision).deleted or revision.key[0] not in self._site.config.kinds:
             return Carriage.BARE
         times = _RENDERED_TIMES if self._site.config.kinds[revision.key[0]].render else 1
@@ -40,7 +41,7 @@ class Packer:
         shard = self._site.stores.shard_index(revision.key)
         if not small or (state and state.alone) or not (await self._has_key(shard) and shard in self._shared):
             return Carriage.BARE
-        early = self._site.config.acknowledge_early and put.condition is None and not put.basis
+        early = self._site.config.acknowledge_early and not (put.basis or doubted or (put.condition and is_repair(put)))
         return Carriage.EARLY if early and state and allows_early(state) else Carriage.CARRIED
 
     def pack(self, put: Write, version: Version, body: Payload | None) -> bytes:

@@ -26,6 +26,7 @@ from siteswitch.payload import Payload
 from siteswitch.protocol.journal import STORES, Carriage, Fate, Intent
 from siteswitch.protocol.keys import Head, Verdict, Write
 from siteswitch.protocol.messages.parcels import Ship, bytes_in
+from siteswitch.protocol.versions import epoch_of
 from siteswitch.protocol.writing import Step, Try
 from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import Batching, Limits
@@ -126,7 +127,7 @@ class Waves:
         checks: Checks,
         evict: Callable[[Write, int], Sequence[Awaitable[None]]],
     ) -> None:
-        self._site, self._stores, self._holder = site, site.stores, lease.holder
+        self._site, self._stores, self._lease, self._holder = site, site.stores, lease, lease.holder
         self._admission, self._packer, self._checks, self._evict = admission, packer, checks, evict
         self._pins = Pins(site, checks)
         # Apart, since a delete that may have reached the journal must not be sent again, and a put may.
@@ -139,6 +140,9 @@ class Waves:
         commits = partial(self._stage, take=Try.judged, size=100, weigh=_row_bytes)
         self._by_shard = [
             {
+                Step.FORESEE: self._stage(
+                    Step.FORESEE, self._foresee, lambda job, yes: job.foreseen(holds=yes), at_once=2
+                ),
                 Step.LOOK: self._stage(Step.LOOK, self._look, lambda job, found: job.looked(*found), at_once=2),
                 Step.COMMIT: commits(Step.COMMIT, self._commit, at_once=3, apart_s=0.004),
                 Step.QUEUE: commits(Step.QUEUE, self._commit, at_once=1),
@@ -284,14 +288,30 @@ class Waves:
         await self._checks.expect_known(job.write)
         return partial(job.vetted, state, await safe_condition(self._stores, job.sent, state))
 
-    async def _look(self, jobs: list[Job]) -> list[tuple[Head | None, Sequence[Intent]]]:
+    async def _look(self, jobs: list[Job], *, is_final: bool = False) -> list[tuple[Head | None, Sequence[Intent]]]:
         shard, keys = jobs[0].cell.index, [job.intent.key for job in jobs]
         known, current = self._checks.floors(shard), await read_current(self._stores, shard, keys)
-        if not current.floors.reach(known):
+        # A process that was frozen may have read a deposed primary, and have heard of that only since.
+        if not current.floors.reach(self._checks.floors(shard) if is_final else known):
             raise Again("the database may not have been given every loss")
         for job in jobs:
             job.cell.limiters["rows"].capacity.pause(job.booked["rows"])
         return [(current.heads.get(key), current.lost.get(key, ())) for key in keys]
+
+    async def _foresee(self, jobs: list[Job]) -> list[bool]:
+        holder = self._holder
+        try:
+            found = await self._look(jobs, is_final=True)
+        except (Again, StoreError):
+            return [False] * len(jobs)
+        if not (state := holder.state) or state.unseen_tries or holder.may_lack_revisions or not self._lease.valid:
+            return [False] * len(jobs)
+
+        def holds(job: Job, head: Head | None, lost: Sequence[Intent]) -> bool:
+            is_final = state.epoch == epoch_of(job.version) and not lost and (not head or head.version < job.version)
+            return is_final and job.sent.condition is not None and job.sent.condition.holds(head)
+
+        return [holds(job, *one) for job, one in zip(jobs, found, strict=True)]
 
     async def _recall(self, job: Job) -> Callable[[], None]:
         await self._checks.expect_resend(job.sent, job.lost)

@@ -170,7 +170,8 @@ class Writer:
                     course.is_resend = True
                     return await self._repeat_answer(sent, verdict.version, verdict.version, settled)
                 write = await self._checks.with_basis(sent, verdict.version)
-            carriage = await self.packer.wish(write, self._holder.state) if carry else Carriage.BARE
+            state, doubted = self._holder.state, bool(course.job and course.job.is_doubted)
+            carriage = await self.packer.wish(write, state, doubted=doubted) if carry else Carriage.BARE
             made = Job(sent, write, links, carriage, self._holder)
             made.cell, made.body, made.booked, made.has_hung_up = cell, body, booked, course.has_hung_up
             await self.admission.pass_hold(made.intent)
@@ -183,6 +184,8 @@ class Writer:
                     cell.limiters[store].capacity.end(booking)
             elif job.step != Step.DONE:
                 self._waves.give_up(job)
+        if job.is_doubted:
+            return sent
         if job.fate != Fate.COMMITTED:
             return await self._explain(course, job, settled)
         assert job.verdict
