@@ -142,10 +142,11 @@ In the simulator, a conditional put with no rival went from a median of 192 ms t
 The scribe lets such a put be early only if no other write of its key is open. The guard looks at the head once it has its version, and sends the parcel only if the condition holds.
 No lower write can commit any more, so a recovery may treat the put as having no condition, and needs no new rule. If the look fails, the guard gives that version up, which is safe at once since it has no parcel, and goes the usual way.
 
-- `model/carried.pml` holds with it, and fails without each of three safeguards. The simulator now checks an applied put's condition, and its scripts fail without the look and without the rule on rivals.
+- `model/carried.pml` holds with it, and fails without each of four safeguards. The simulator now checks an applied put's condition, and its scripts fail without the look and without the rule on rivals.
 - An independent reading found one hole, now closed: a frozen guard could read a deposed primary under the floors that it knew before.
+- A second reading found a wrong answer. A first try shipped its parcel and stalled, a rival committed, and the resend got 412. A failover that lacked the rival then applied the first try.
+  The scribe now names such an open try to each of its resends, which tries again for 2 s and then answers 504. A mere mark was not enough: a write's own doubted try is often still open too, and behind a relay that cost every 412 a round trip.
 - Seeds 200 to 216 ran with every put carried. The last raised an alarm that was the simulator's own: it booked an applied transaction to the site that applied it, and so saw a move within an epoch.
-- It has not run on real stores, nor with `--bursts`, where resends meet conditions. Two tests of test_carried.py used a condition to keep a put from being early, and other modules may too.
 - It has one price. An incomplete failover lists a conditional put that was acknowledged in the last round trip, as it does an unconditional one, where today it has that put's outcome.
 
 ## Left out

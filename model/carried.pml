@@ -28,6 +28,8 @@ typedef Write {
     bool early;
     byte epoch;    /* the failovers before its intent */
     bool looked;   /* its guard has seen that its condition holds, or need not look */
+    bool shadowed; /* an earlier try was early, conditional and open at its intent */
+    bool denied;   /* the database refused it, and no try had committed */
     bool stray;    /* a copy of an intent, whose version no guard was told */
     mtype verdict = none;
     bool resent;
@@ -77,6 +79,8 @@ inline check() {
         assert(!(TOLD_REFUSED(v) && w[v].row));
         for (u : 1 .. v - 1) {
             assert(!(w[u].row && w[v].row && w[u].client == w[v].client)); /* it takes effect once */
+            /* No recovery applies a try after its resend has been told that their condition failed. */
+            assert(!(TRIES(u, v) && w[v].denied && !w[v].shadowed && w[u].row && w[u].verdict != commits));
             /* No write succeeds over a put that its condition excludes. */
             one = w[v].conditional && w[v].expected < u && w[u].row && !w[u].deletes && CONFIRMED(u);
             assert(!(one && (CONFIRMED(v) || (w[v].deletes && w[v].row))));
@@ -93,6 +97,11 @@ inline intend(carried) {
     w[last].early = carried && !w[last].deletes;
 #ifndef CONDITIONAL_PUT_EARLY_BESIDE_A_RIVAL
     for (u : 1 .. last - 1) { w[last].early = w[last].early && (!w[last].conditional || w[u].fate != none) }
+#endif
+#ifndef RESEND_NOT_SHADOWED
+    for (u : 1 .. last - 1) {
+        w[last].shadowed = w[last].shadowed || (TRIES(u, last) && w[u].fate == none && w[u].early && w[u].conditional);
+    }
 #endif
 #if defined(NO_LOOK)
     w[last].looked = true;
@@ -137,6 +146,8 @@ inline judge(i) {
         one = one && !(w[u].row && u > i && (w[i].conditional || w[u].conditional || w[u].resent));
     }
     one = one && (!w[i].conditional || (head == w[i].expected && !w[head].deletes));
+    w[i].denied = !one && w[i].conditional && !w[i].deletes;
+    EACH(u) { w[i].denied = w[i].denied && !(TRIES(u, i) && w[u].verdict == commits || TRIES(u, i) && w[u].row) }
     w[i].verdict = (one -> commits : fails); w[i].row = one; w[i].resent = one && first;
 }
 

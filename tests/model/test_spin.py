@@ -47,6 +47,7 @@ BROKEN = [
     ("carried", "REFUSED_BEFORE_THAT_IS_SAFE"),
     ("carried", "CONDITIONAL_PUT_EARLY_BESIDE_A_RIVAL"),
     ("carried", "NO_LOOK"),
+    ("carried", "RESEND_NOT_SHADOWED"),
     ("carried", "LOOK_BEFORE_THE_VERSION"),
     ("carried", "TWO_TRIES_EARLY"),
     ("carried", "COMMITTED_TRY_IGNORED"),

@@ -23,6 +23,7 @@ def answers(it):
     return {
         Step.INTEND: [lambda it: it.numbered(VERSION, 0)],
         Step.DATE: [lambda it: it.dated(it.write)],
+        Step.FORESEE: [lambda it, holds=holds: it.foreseen(holds=holds) for holds in (True, False)],
         Step.SHIP: [lambda it, c=c: it.shipped(c) for c in Carriage if c <= it.intent.carriage],
         Step.VET: [lambda it: it.vetted(CALM.state, None)],
         Step.LOOK: [lambda it, lost=lost: it.looked(None, lost) for lost in ((), [it.intent])],
@@ -60,7 +61,7 @@ def tries():
     for condition, request, dated, links, holder in itertools.product(
         (None, ABSENT), (None, b"once"), (False, True), ((), [KEY]), (CALM, BEHIND)
     ):
-        for carriage in (Carriage.BARE, Carriage.CARRIED, *[Carriage.EARLY] * (not condition)):
+        for carriage in (Carriage.BARE, Carriage.CARRIED, Carriage.EARLY):
             yield Try(put := Write(PUT, condition, request, dated=dated), put, links, carriage, holder)
         yield Try(delete := Write(DELETE, condition, request), delete, (), Carriage.BARE, holder)
 
@@ -98,12 +99,13 @@ def route(write, carriage=Carriage.BARE):
     [
         (Write(PUT, request=b"once"), Carriage.EARLY, "INTEND SHIP STORE COMMIT"),
         (Write(PUT, ABSENT, b"once"), Carriage.CARRIED, "INTEND SHIP LOOK STORE COMMIT"),
+        (Write(PUT, ABSENT, b"once"), Carriage.EARLY, "INTEND FORESEE SHIP STORE COMMIT"),
         (Write(PUT, Condition(exists=True)), Carriage.BARE, "INTEND LOOK COMMIT"),
         (Write(PUT, Condition(exists=True), origin=1), Carriage.BARE, "INTEND STORE COMMIT"),
         (Write(PUT, Condition(one_of=()), TRIAL), Carriage.BARE, "INTEND STORE COMMIT"),
         (Write(DELETE, ABSENT), Carriage.BARE, "INTEND COMMIT"),
     ],
-    ids=["idempotent", "conditional", "bound to fail", "replay", "trial", "delete"],
+    ids=["idempotent", "conditional", "conditional and early", "bound to fail", "replay", "trial", "delete"],
 )
 def test_a_write_takes_only_the_steps_that_it_needs(write, carriage, steps):
     assert route(write, carriage) == steps

@@ -5,7 +5,8 @@ acknowledges it as it commits, unless the database took it for the resend of a l
 any retry, waits for its safe outcome.
 
 A condition holds for good if no other write of the key was open when the put got its version, and the guard then saw it
-hold. No write below that version can commit any more. The guard sends the parcel only after that look.
+hold. No write below that version can commit any more. The guard sends the parcel only after that look. A later
+write may still commit first. So while such a put is open, its resends are *shadowed*: none is told that it has failed.
 
 So an early put with no outcome may have been acknowledged, and has been refused to nobody. A failover or a database's
 restart applies it, unless what is known proves that it was not acknowledged. model/carried.pml checks these rules.

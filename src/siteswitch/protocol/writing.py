@@ -135,6 +135,8 @@ class Try:
         """If it goes no further, nothing can make it take effect. Only then may it be called refused."""
         self.was_withdrawn = False
         """`WITHDRAW` has sent the journal its fate."""
+        self.shadow: Version = 0
+        """A recovery may yet apply this earlier try of its request, so the failure of its condition is no answer."""
         self.is_doubted = False
         """The next try is to wait for the database's verdict."""
         self._is_doomed = self._is_given_up = self._is_awaited = False
@@ -148,8 +150,8 @@ class Try:
             self.is_harmless = False
         return True
 
-    def numbered(self, version: Version, at: int) -> None:
-        self.version, self.at, self._is_awaited = version, at, False
+    def numbered(self, version: Version, at: int, shadow: Version = 0) -> None:
+        self.version, self.at, self.shadow, self._is_awaited = version, at, shadow, False
         self._go_on()
 
     def dated(self, write: Write) -> None:

@@ -8,6 +8,8 @@ from collections.abc import Sequence
 from contextlib import suppress
 from itertools import accumulate, pairwise
 
+from msgspec.structs import replace
+
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol import paces
 from siteswitch.protocol.journal import Carriage, Fate, Intent
@@ -75,7 +77,7 @@ class Forwarder:
         except Unreachable:
             reply = Admitted("unknown")
         spans = pairwise(accumulate(map(len, calls), initial=0))
-        return [Admitted(reply.answer, reply.first + start, dates=reply.dates[start:end]) for start, end in spans]
+        return [replace(reply, first=reply.first + start, dates=reply.dates[start:end]) for start, end in spans]
 
     async def _settle(self, calls: list[list[tuple[Version, Fate]]]) -> Sequence[None]:
         for scribe in self._scribes:

@@ -45,10 +45,11 @@ class Numbered(NamedTuple):
 
     version: Version
     at: int
+    shadow: Version
 
 
 def _numbered(reply: Admitted) -> list[Numbered]:
-    return [Numbered(version, at) for version, at in enumerate(reply.dates, reply.first)]
+    return [Numbered(version, at, reply.shadows.get(version, 0)) for version, at in enumerate(reply.dates, reply.first)]
 
 
 class _Contended(Exception):

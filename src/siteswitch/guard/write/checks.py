@@ -6,7 +6,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from siteswitch.guard.errors import ConditionFailed, Missing, NotFound, Overtaken, Refused, Unavailable
+from siteswitch.guard.errors import ConditionFailed, Missing, NotFound, OutcomeUnknown, Overtaken, Refused, Unavailable
 from siteswitch.guard.lease import Lease
 from siteswitch.guard.read.collected import expect_known
 from siteswitch.guard.read.lost import LOST, is_resend
@@ -35,6 +35,15 @@ _REFUSALS: dict[Result, tuple[type[Refused], str]] = {
 
 class Again(Exception):
     """This try cannot go on, but another soon may."""
+
+    def at_last(self) -> Exception:
+        """The answer if none can."""
+        return refusal(Result.FENCED)
+
+
+class Shadowed(Again):
+    def at_last(self) -> Exception:
+        return OutcomeUnknown("The condition does not hold now, but an earlier try may yet take effect. Send it again.")
 
 
 def refusal(result: Result) -> Refused:

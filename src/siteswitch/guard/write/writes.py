@@ -16,7 +16,7 @@ from siteswitch.guard.lease import Lease
 from siteswitch.guard.write.admission import Admission
 from siteswitch.guard.write.bars import Bars, expect_no_bar
 from siteswitch.guard.write.checks import FENCED_S as FENCED_S
-from siteswitch.guard.write.checks import Again, Checks, refusal
+from siteswitch.guard.write.checks import Again, Checks, Shadowed, refusal
 from siteswitch.guard.write.evictions import Evictions
 from siteswitch.guard.write.parcels import Packer
 from siteswitch.guard.write.resends import complete_first_try, first_try_stands, judge_lost_tries
@@ -61,6 +61,8 @@ class _Course:
     """Its latest try, unless that has been withdrawn for another."""
     is_resend = False
     """An earlier try of its request may have committed."""
+    doubted: Version = 0
+    """This try has seen that its condition may not hold, and has no parcel."""
 
     def __init__(self, has_hung_up: Callable[[], bool] | None) -> None:
         self.has_hung_up = has_hung_up
@@ -137,11 +139,12 @@ class Writer:
                     return answer
                 write = answer
                 continue
-            except Again:
+            except Again as again:
                 write, course.job, retry_until = sent, None, retry_until or clock.now() + FENCED_S
+                failure = again.at_last()
             while True:
                 if clock.now() > retry_until:
-                    raise refusal(Result.FENCED)
+                    raise failure
                 await asyncio.sleep(0.02)
                 if await self._is_worth_a_try(write.revision.key):
                     break
@@ -170,7 +173,7 @@ class Writer:
                     course.is_resend = True
                     return await self._repeat_answer(sent, verdict.version, verdict.version, settled)
                 write = await self._checks.with_basis(sent, verdict.version)
-            state, doubted = self._holder.state, bool(course.job and course.job.is_doubted)
+            state, doubted = self._holder.state, bool(course.doubted)
             carriage = await self.packer.wish(write, state, doubted=doubted) if carry else Carriage.BARE
             made = Job(sent, write, links, carriage, self._holder)
             made.cell, made.body, made.booked, made.has_hung_up = cell, body, booked, course.has_hung_up
@@ -185,6 +188,7 @@ class Writer:
             elif job.step != Step.DONE:
                 self._waves.give_up(job)
         if job.is_doubted:
+            course.doubted = job.version
             return sent
         if job.fate != Fate.COMMITTED:
             return await self._explain(course, job, settled)
@@ -207,6 +211,8 @@ class Writer:
                 return again
             first = await self._earlier_replay(write) if verdict.version == UNCONFIRMED else verdict.version
             return await self._repeat_answer(write, max(job.version, first), first, settled)
+        if job.shadow not in (0, course.doubted) and write.condition:
+            raise Shadowed("an earlier try is still open")
         expect_no_unseen_try(job.sent, verdict, job.state)
         if verdict.result == Result.CONDITION_FAILED and (
             first := await judge_lost_tries(self._stores, write, verdict.version)
