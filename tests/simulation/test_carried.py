@@ -29,6 +29,7 @@ from siteswitch_lab.simulation.sequences import Stage
 from siteswitch_lab.simulation.stores.rows import Tables
 
 CARRYING = Layout(carry_bytes=MIXED)
+WAITING = replace(CARRYING, acknowledge_early=False)
 BARE = {"padding": MIXED}
 
 

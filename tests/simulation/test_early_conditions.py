@@ -170,13 +170,15 @@ async def edit_after_a_takeover(scene):
     scene.hold_next_put(8)
     scene.put(condition=condition)
     await asyncio.sleep(0.2)
-    with mock.patch.object(office.Office, "_settle_abandoned", lambda _: asyncio.sleep(0.1)):
-        scene.world.kill(scribe := scene.world.state().scribe)
+    with mock.patch.object(office, "settle", lambda *_: asyncio.sleep(0)):
+        for name in (killed := ("east-web-0", scene.world.state().scribe)):
+            scene.world.kill(name)
         await asyncio.sleep(2)
-        scene.world.start(scribe)
+        for name in killed:
+            scene.world.start(name)
         await asyncio.sleep(2)
         scene.intercept(Ship, lambda _node, _message, real: _note(real, carriages))
-        await scene.put(condition=condition)
+        assert (await scene.put(condition=condition)).outcome == "acknowledged"
     assert carriages == [Carriage.CARRIED], "it was early beside a rival"
 
 

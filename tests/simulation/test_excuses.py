@@ -362,7 +362,8 @@ async def ask_to_give_up(changes, emptied, rebooted, excused, scene):
 )
 def test_only_a_put_that_may_have_been_acknowledged_may_need_giving_up(offences, changes, emptied, rebooted, excused):
     script = partial(ask_to_give_up, changes, emptied, rebooted, excused)
-    assert offences(partial(play, script), carry_bytes=CARRYING.carry_bytes) == ""
+    shape = {"carry_bytes": CARRYING.carry_bytes, "acknowledge_early": "condition" not in changes}
+    assert offences(partial(play, script), **shape) == ""
 
 
 @pytest.mark.parametrize("case", ["applied", "another request", "no request", "not applied", "lost", "later"])

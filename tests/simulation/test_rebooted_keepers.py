@@ -8,7 +8,7 @@ from unittest import mock
 
 import pytest
 from steps import FILE, PAGE, refuse, until, write
-from test_carried import BARE, CARRYING, offences
+from test_carried import BARE, CARRYING, WAITING, offences
 from test_old_disks import put_back
 
 from siteswitch.guard import Condition
@@ -88,12 +88,14 @@ async def rejoin_after_a_long_outage(changes, scene):
 
     scene.ending.enter_context(mock.patch.object(Means, "stranded", once_collected))
     assert (await scene.operator.order(Rejoin("east"))).outcome == "done"
-    assert states(scene) == {FILE: "removed" if changes else "conflict"}
+    assert states(scene) == {FILE: "conflict" if scene.world.layout.acknowledge_early and not changes else "removed"}
 
 
-@pytest.mark.parametrize("changes", [BARE, {"condition": Condition(exists=False)}, {}], ids=["bare", "if", "early"])
-def test_it_tells_which_puts_were_early_though_the_journal_has_been_collected(changes):
-    assert offences(partial(rejoin_after_a_long_outage, changes), replace(CARRYING, journal_records=50)) == []
+@pytest.mark.parametrize(
+    ("changes", "layout"), [(BARE, CARRYING), ({}, WAITING), ({}, CARRYING)], ids=["bare", "carried", "early"]
+)
+def test_it_tells_which_puts_were_early_though_the_journal_has_been_collected(changes, layout):
+    assert offences(partial(rejoin_after_a_long_outage, changes), replace(layout, journal_records=50)) == []
 
 
 async def cut_all_power_before_a_parcel_leaves(emptied, scene):
@@ -197,7 +199,7 @@ async def restore_past_a_put_that_awaited_its_outcome(scene):
 
 
 def test_the_parcel_of_a_put_that_cannot_have_been_acknowledged_is_let_go():
-    assert offences(restore_past_a_put_that_awaited_its_outcome) == []
+    assert offences(restore_past_a_put_that_awaited_its_outcome, WAITING) == []
 
 
 async def drop_the_parcel_of_a_put_whose_answer_was_lost(scene):
@@ -216,7 +218,7 @@ async def drop_the_parcel_of_a_put_whose_answer_was_lost(scene):
 
 
 def test_the_checker_does_not_let_that_of_a_put_with_a_safe_outcome_go():
-    assert [rule for rule, _ in offences(drop_the_parcel_of_a_put_whose_answer_was_lost)] == ["custody"]
+    assert [rule for rule, _ in offences(drop_the_parcel_of_a_put_whose_answer_was_lost, WAITING)] == ["custody"]
 
 
 async def empty_the_witness(scene):

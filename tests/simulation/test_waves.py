@@ -101,6 +101,7 @@ def test_a_slow_body_or_shard_holds_up_no_other_write(slow):
 WRITES = {
     "early put": put,
     "conditional put": partial(put, condition=Condition(exists=True)),
+    "large put": lambda guard: guard.put("page", "a", data=bytes(2 * CARRYING.carry_bytes), body=BODY),
     "delete": lambda guard, **terms: guard.delete("page", "a", **terms),
 }
 
@@ -149,7 +150,8 @@ async def reach_the_deadline(kind, label, answered, answer, then, scene):
         ("early put", "rows.commit", True, OutcomeUnknown),
         ("early put", "cache.evict", False, OutcomeUnknown),
         ("conditional put", "rows.read", True, Unavailable),
-        ("conditional put", "Confirm", False, OutcomeUnknown),
+        ("conditional put", "Ship", True, Unavailable),
+        ("large put", "Confirm", False, OutcomeUnknown),
         ("delete", "rows.preview", True, Unavailable),
         ("delete", "rows.commit", True, OutcomeUnknown),
     ],
