@@ -1,14 +1,16 @@
 """Lorewiki's routes. All that it knows of stores, sites and epochs comes through the guard."""
 
 import asyncio
+from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 from urllib.parse import quote
 
 from aiohttp import web
 
 from lorewiki import metrics, parsing, views
 from lorewiki.render import render
-from siteswitch.guard import Guard, Payload, Share, WrongSite, epoch_of, http
+from siteswitch.guard import Guard, Payload, Receipt, Share, WrongSite, epoch_of, http
 from siteswitch.guard.http import READS, WRITES, Problem
 
 RENDER_IN_PLACE_BYTES = 8 << 10
@@ -60,14 +62,20 @@ class Lorewiki(http.Front):
         if request.method == "DELETE":
             receipt, status = await self.guard.delete(kind, name, **terms), 204
         else:
-            data, body, media = await (self._receive_page if kind == "page" else self._receive_file)(request)
-            links = [("media", file) for file in media]
-            receipt = await self.guard.put(kind, name, data=data, body=body, links=links, **terms)
+            receipt = await (self._put_page if kind == "page" else self._put_file)(request, name, terms)
             status = 201 if receipt.created else 200
         headers = {"ETag": http.etag(receipt.version), "Lorewiki-Epoch": str(epoch_of(receipt.version))}
-        marks = {"Lorewiki-Bare": receipt.bare, "Lorewiki-Carried": receipt.carried}
+        marks = {
+            "Lorewiki-Bare": receipt.bare,
+            "Lorewiki-Carried": receipt.carried,
+            "Lorewiki-Forwarded": receipt.forwarded,
+        }
         headers |= {name: "late" if receipt.late else "1" for name, holds in marks.items() if holds}
         return web.Response(status=status, headers=headers)
+
+    async def _put_page(self, request: web.BaseRequest, name: str, terms: Mapping[str, Any]) -> Receipt:
+        data, body, media = await self._receive_page(request)
+        return await self.guard.put("page", name, data=data, body=body, links=[("media", m) for m in media], **terms)
 
     async def _receive_page(self, request: web.BaseRequest) -> tuple[bytes, Payload, list[str]]:
         edit = await http.gather(http.receive(request, parsing.MAX_EDIT_BYTES, self.guard))
@@ -75,5 +83,7 @@ class Lorewiki(http.Front):
             return _rendered(edit)
         return await asyncio.wrap_future(self._renderer.submit(_rendered, edit))
 
-    async def _receive_file(self, request: web.BaseRequest) -> tuple[bytes, Payload, list[str]]:
-        return b"", await http.gather(http.receive(request, http.MAX_BODY_BYTES, self.guard)), []
+    async def _put_file(self, request: web.BaseRequest, name: str, terms: Mapping[str, Any]) -> Receipt:
+        with self.guard.arrival("media", name, request.content_length) as arrival:
+            body = await http.gather(arrival.of(http.receive(request, http.MAX_BODY_BYTES, self.guard)))
+            return await self.guard.put("media", name, body=body, arrival=arrival, **terms)

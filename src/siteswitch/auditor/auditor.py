@@ -15,6 +15,7 @@ from typing import Any
 from siteswitch.adoption.following import upkeep as tables
 from siteswitch.adoption.following.transactions import share_keys
 from siteswitch.auditor import upkeep
+from siteswitch.auditor.deposits import Deposits
 from siteswitch.auditor.sweep import Sweeper
 from siteswitch.journal.parcels import open_channels
 from siteswitch.protocol.journal import LANES
@@ -22,6 +23,7 @@ from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.auditors import CountListers, Doubt, Ping, StandAside, Trouble, Troubles
 from siteswitch.protocol.messages.scrubbing import Listing, Scrub, Suspect
 from siteswitch.protocol.messages.transfers import AwaitMarks, Fetch, FetchStranded, Left, WhatIsLeft
+from siteswitch.protocol.messages.uploads import Abandon, Deposit, Forward, TryLane
 from siteswitch.protocol.naming import cache_node_name, shard_name
 from siteswitch.replication.follower import Follower, run_cache_node
 from siteswitch.replication.source import Sender
@@ -91,7 +93,7 @@ class _Other:
 
 def _of_cell(site: Site, cell: Cell, publisher: upkeep.Publisher, scrubber: Scrubber) -> list[_Duty]:
     shard = shard_name(cell.index)
-    seals_puts = cell.index and site.config.carry_bytes  # The first shard's keys are the site's too.
+    seals_puts = cell.index and site.config.has_parcels  # The first shard's keys are the site's too.
     return [
         _Duty(f"removing old revisions in {shard}", partial(upkeep.retire, site, cell.index), 0.5),
         _Duty(f"watching the database of {shard}", partial(publisher.watch, cell), 0.1),
@@ -133,7 +135,7 @@ class Auditor:
         everyone = in_turn(site.config, site.name)
         self._place = everyone.index(name)
         self._sender, self._scrubber = Sender(site), Scrubber(site)
-        self._poster = Poster(site)
+        self._poster, self._deposits = Poster(site), Deposits(site)
         self._listers = [CellListers(site, cell.index) for cell in site.stores.cells]
         self._lanes: list[Follower] = []
         self._watches = [{s: body_stores.BodyWatch(site, cell, s) for s in cell.bodies} for cell in site.stores.cells]
@@ -190,6 +192,8 @@ class Auditor:
     async def handle(self, call: Call[Any]) -> object:
         if isinstance(call, Fetch | FetchStranded):
             return await self._sender.fetch(call)
+        if isinstance(call, Forward | Deposit | Abandon | TryLane):
+            return await self._deposits.handle(call)
         if isinstance(call, AwaitMarks):
             self._site.feed.hurry()
             return await marks_at(self._site, self._site.stores.cells[call.cell], call, self._watches[call.cell])

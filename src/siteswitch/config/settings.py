@@ -289,7 +289,14 @@ class Config(Section, frozen=True, dict=True):
     acknowledge_early: bool = True
     """With a witness, a carried put with no rival waits for one round trip, not two. See `protocol/early.py`."""
     carry_bytes: CarryBytes = 256 << 10
-    """The largest put whose data rides in the journal, so that no failover loses it. With 0, none does."""
+    """The largest put whose data rides in the journal, so that no failover loses it. With 0, none does.
+
+    A larger put is acknowledged once the standby has it, while that keeps up. Its row rides all the same, so with 0
+    every put is bare, unless `at_risk_seconds` is set."""
+    at_risk_seconds: Annotated[float, Meta(ge=0)] | None = None
+    """A put that would go bare is refused while the standby trails by more than this, and from a failover until the
+    rejoin. With 0, no acknowledged put is ever at one site only. It is unset because it gives up uploads for as long as
+    a site is away: set it where a lost upload is worse than a refused one. See journal/uploads.md."""
     detection_seconds: Annotated[float, Meta(ge=0.5, le=2)] = 0.7
     """How long the scribe in office may be silent before a spare replaces it."""
     private_network: bool = False
@@ -324,6 +331,10 @@ class Config(Section, frozen=True, dict=True):
         if name not in self.sites:
             raise ConfigError(f"There is no site {name!r}. The sites are {' and '.join(self.sites)}.")
         return self.places[name]
+
+    @property
+    def has_parcels(self) -> bool:
+        return bool(self.carry_bytes) or self.at_risk_seconds is not None
 
     def peer_of(self, site: str) -> str:
         return next(name for name in self.sites if name != site)

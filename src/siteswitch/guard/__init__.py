@@ -21,6 +21,7 @@ from siteswitch.guard.read.found import Found
 from siteswitch.guard.read.held import Form
 from siteswitch.guard.read.listing import Listed, Listing
 from siteswitch.guard.sync import SyncGuard, connect_sync
+from siteswitch.guard.write.uploads import Arrival
 from siteswitch.guard.write.writes import Receipt
 from siteswitch.payload import Payload
 from siteswitch.protocol.keys import Condition, Key
@@ -30,6 +31,7 @@ from siteswitch.protocol.versions import parse as parse_version
 from siteswitch.protocol.versions import show as show_version
 
 __all__ = [
+    "Arrival",
     "Condition",
     "ConditionFailed",
     "Config",

@@ -359,6 +359,8 @@ async def _rehearse(run: Run, order: operations.Failover, observer: Observer) ->
         with contextlib.suppress(Refusal, Undecided, *FAULTS):
             doubt = (await look(run.site, Mandate(run.operation.id, order.confirm_down))).doubt
     predicted = "".join(await together([_predict_loss(run, observer), trial.warning(run, observer.survey)]))
+    if run.site.config.at_risk_seconds is not None:
+        predicted += " Until the rejoin, `at_risk_seconds` would refuse every put that the journal does not carry."
     if not doubt:
         return Ended("done", predicted)
     run.operation.complete = False

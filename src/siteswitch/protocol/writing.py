@@ -1,7 +1,7 @@
 """One try of a write, from its intent to its outcome, as a state machine. `guard/write/waves.py` takes the steps.
 
-The order is that of `Step`: the intent is made safe; then the body is stored; then the row commits. A try that has a
-version ends with one `fate` for the journal, whether it commits, fails or is given up.
+The order is that of `Step`: the intent is made safe; then the body is stored, a large one at both sites; then the
+row commits. A try that has a version ends with one `fate` for the journal, whether it commits, fails or is given up.
 
 Until its outcome is safe, only this site knows that a write has committed, and a restore could leave no trace of it. So
 a write is acknowledged only if the journal's safe outcome is the database's verdict. An early put need not wait for
@@ -9,7 +9,7 @@ that, since a recovery would apply it: see `early`. In return its refusal must w
 """
 
 from collections.abc import Callable, Sequence
-from enum import Flag, IntEnum, auto
+from enum import Enum, Flag, IntEnum, auto
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -38,6 +38,8 @@ class Step(IntEnum):
     RECALL = auto()
     """Its key is lost, so only the resend of the lost write goes on."""
     STORE = auto()
+    FORWARD = auto()
+    """Its body is too large for its parcel, and becomes durable at the standby instead."""
     COMMIT = auto()
     QUEUE = auto()
     """The commit again, which now waits for the one that has its key."""
@@ -55,6 +57,17 @@ class Wait(Flag):
     """Every reader at both sites knows of it."""
     OUTCOME = auto()
     """The journal safely has its commit."""
+
+
+class Safety(Enum):
+    """What a put that has a parcel needs in another place before it commits."""
+
+    IF_IN_TIME = auto()
+    """Nothing. If its parcel is late, it goes on as a bare put."""
+    PARCEL = auto()
+    FORWARDED = auto()
+    """Its parcel, which has only its row, and its body at the standby. So whoever finds that it has committed may count
+    on both. A try that gets less is refused, and the next may be bare from the start."""
 
 
 def waits_for(write: Write, *, early: bool = False) -> Wait:
@@ -114,8 +127,17 @@ def intent_for(write: Write, links: Sequence[Key], carriage: Carriage) -> Intent
 class Try:
     """Each method takes the result of the current `step`, and moves on to the next."""
 
-    def __init__(self, sent: Write, write: Write, links: Sequence[Key], carriage: Carriage, holder: Holder) -> None:
+    def __init__(
+        self,
+        sent: Write,
+        write: Write,
+        links: Sequence[Key],
+        carriage: Carriage,
+        holder: Holder,
+        safety: Safety = Safety.IF_IN_TIME,
+    ) -> None:
         """`write` is the one that was `sent`, but that a delete has been given its basis."""
+        self.safety = safety
         self.sent, self.write, self.links, self._holder = sent, write, links, holder
         self.author, self.intent = author_of(sent), intent_for(write, links, carriage)
         self.step = Step.INTEND
@@ -139,6 +161,8 @@ class Try:
         """A recovery may yet apply this earlier try of its request, so the failure of its condition is no answer."""
         self.is_doubted = False
         """The next try is to wait for the database's verdict."""
+        self.fell_short = False
+        """It was refused for want of its `safety`."""
         self._is_doomed = self._is_given_up = self._is_awaited = False
 
     def leaves(self, step: Step) -> bool:
@@ -171,7 +195,10 @@ class Try:
 
     def shipped(self, carriage: Carriage) -> None:
         self.carriage = carriage
-        self._go_on()
+        self._go_on_if(carriage >= Carriage.CARRIED or self.safety == Safety.IF_IN_TIME)
+
+    def forwarded(self, *, has_arrived: bool) -> None:
+        self._go_on_if(has_arrived)
 
     def vetted(self, state: State, safe_condition: Condition | None) -> None:
         self.state = state
@@ -238,6 +265,10 @@ class Try:
         self.fate, self.is_harmless = Fate.REFUSED, not self._may_be_applied
         self.step = Step.DONE if self.is_harmless else Step.WITHDRAW
 
+    def _go_on_if(self, is_safe: bool) -> None:
+        self.fell_short = not is_safe
+        (self._go_on if is_safe else self._refuse)()
+
     def _go_on(self) -> None:
         if self._is_given_up:
             self._refuse()
@@ -278,6 +309,7 @@ _ROUTE: tuple[tuple[Step, Callable[[Try], object]], ...] = (
     (Step.LOOK, lambda it: it._needs_a_look()),
     (Step.RECALL, lambda it: it.lost and minds_losses(it.sent)),
     (Step.STORE, lambda it: it._needs_storing()),
+    (Step.FORWARD, lambda it: it.safety == Safety.FORWARDED and it.intent.body and not it._is_doomed),
     (Step.COMMIT, lambda _: True),
     (Step.QUEUE, lambda _: True),
 )

@@ -31,7 +31,7 @@ class Sender:
 
     async def keep_ready(self) -> None:
         """At the standby too, or the first puts after a switch would wait for new connections."""
-        if self._site.config.carry_bytes:
+        if self._site.config.has_parcels:
             await repeat("connecting for parcels", self._connect, _CONNECT_S)
 
     async def _connect(self) -> None:

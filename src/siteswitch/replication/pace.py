@@ -20,8 +20,9 @@ _LONGEST_ROUND_TRIP_S = 4.0
 
 
 class Pace(Window):
-    def __init__(self) -> None:
-        super().__init__(_FIRST_BYTES)
+    def __init__(self, first_bytes: int = _FIRST_BYTES, queued_s: float = _QUEUED_S) -> None:
+        super().__init__(first_bytes)
+        self._first_bytes, self._queued_s = first_bytes, queued_s
         self._lately: deque[tuple[float, int]] = deque()
         self._lately_bytes = self._reading = 0
         self._round_trip_s = 0.0
@@ -41,14 +42,14 @@ class Pace(Window):
     def narrow(self) -> None:
         """After a failure it starts again, so that little is queued that was looked for long ago."""
         self._lately.clear()
-        self._lately_bytes, self.limit = 0, _FIRST_BYTES
+        self._lately_bytes, self.limit = 0, self._first_bytes
 
     def widen(self, weight: int) -> None:
         """So much has been stored."""
         now = clock.now()
         self._lately.append((now, weight))
         self._lately_bytes += weight
-        while self._lately[0][0] < now - _QUEUED_S:
+        while self._lately[0][0] < now - self._queued_s:
             self._lately_bytes -= self._lately.popleft()[1]
-        two_round_trips = 2 * self._round_trip_s * self._lately_bytes / _QUEUED_S
-        self.limit = min(max(_FIRST_BYTES + self._lately_bytes, two_round_trips), _MOST_BYTES)
+        two_round_trips = 2 * self._round_trip_s * self._lately_bytes / self._queued_s
+        self.limit = min(max(self._first_bytes + self._lately_bytes, two_round_trips), _MOST_BYTES)

@@ -35,7 +35,8 @@ _RUN_BYTES, _ROW_BYTES = 8 << 20, 16 << 10
 
 class Contents(NamedTuple):
     revision: Revision
-    body: bytes
+    body: bytes | None
+    """None if it was too large, and was forwarded to the standby instead."""
 
 
 _decode = msgpack.Decoder(Contents).decode
@@ -65,14 +66,24 @@ class _Unpacked:
     async def read(self, wanted: Sequence[Wanted], max_bytes: int) -> list[Part | Absent]:
         return [self._part(item) for item in wanted]
 
-    def _part(self, item: Wanted) -> Part:
+    def _part(self, item: Wanted) -> Part | Absent:
         revision, body = self._found[item.version]
+        if item.store == "rows":
+            return revision
+        if body is None:
+            return Absent.MISSING
         offset, length = item.span or (0, len(body))
-        return revision if item.store == "rows" else body[offset : offset + length]
+        return body[offset : offset + length]
+
+
+async def _unpack_bodies(site: Site, cell: Cell, puts: Sequence[Intent]) -> dict[Version, Contents]:
+    """The parcels that have all of their puts."""
+    found, _ = await _unpack(site, cell, site.journal.state, puts)
+    return {version: contents for version, contents in found.items() if contents.body is not None}
 
 
 def carries(site: Site) -> bool:
-    return bool(site.config.carry_bytes) and can_carry(site.stores)
+    return site.config.has_parcels and can_carry(site.stores)
 
 
 def is_in_journal(site: Site, write: Intent) -> bool:
@@ -89,7 +100,10 @@ async def restore(
         await cell.rows.copy_in(tombstones)
     carried, restored = (put for put in writes if put.carriage), {row.version for row in tombstones}
     for run in runs_of(carried, lambda put: _ROW_BYTES + body_size(put), _RUN_BYTES):
-        found, _ = await _unpack(site, cell, site.journal.state, run)
+        if store == "rows":
+            found, _ = await _unpack(site, cell, site.journal.state, run)
+        else:
+            found = await _unpack_bodies(site, cell, run)
         puts = [put for put in run if put.version in found]
         if store == "rows":
             await _expect_decided(site, [put.version for put in puts if put.carriage == Carriage.APPLIED])
@@ -103,15 +117,15 @@ async def restore(
 
 async def carried_bodies(site: Site, cell: Cell, puts: list[Intent]) -> list[Payload | None]:
     """The body of each whose parcel a keeper still has."""
-    found, _ = await _unpack(site, cell, site.journal.state, puts)
-    return [Payload(found[put.version].body) if put.version in found else None for put in puts]
+    found = await _unpack_bodies(site, cell, puts)
+    return [Payload(found[put.version].body or b"") if put.version in found else None for put in puts]
 
 
 async def put_back_carried(site: Site, cell: Cell, flawed: Iterable[Head]) -> set[Version]:
     """Returns the versions whose bodies are back."""
     erased, back = min((tip.delivered_through for tip in site.journal.tips.values()), default=0), set[Version]()
     for run in runs_of((h for h in flawed if h.version > erased), lambda h: _ROW_BYTES + body_size(h), _RUN_BYTES):
-        found, _ = await _unpack(site, cell, site.journal.state, [Intent(h.key, h.version, body=h.body) for h in run])
+        found = await _unpack_bodies(site, cell, [Intent(h.key, h.version, body=h.body) for h in run])
         back |= await copy_back(_Unpacked(found), site.stores, cell, [head for head in run if head.version in found])
     return back
 
@@ -120,7 +134,7 @@ async def keep_stranded(site: Site, cell: Cell, lost: Iterable[Intent]) -> set[V
     """Stores the parcels of those of these lost puts that a keeper has, and returns their versions."""
     kept = set[Version]()
     for run in runs_of(lost, lambda put: _ROW_BYTES + body_size(put), _RUN_BYTES):
-        found = await _as_stored(cell, (await _unpack(site, cell, site.journal.state, run))[0])
+        found = await _as_stored(cell, await _unpack_bodies(site, cell, run))
         rows = [as_salvaged(contents.revision) for contents in found.values()]
         bodies = [row for row in rows if row.body]
         await copy_bodies(_Unpacked(found), site.stores, cell, bodies, absent=(), stranded=True)

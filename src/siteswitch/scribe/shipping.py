@@ -20,7 +20,7 @@ _CONNECT_S = 2.0
 
 async def keep_channels_open(site: Site) -> None:
     """Or the first puts after a switch would wait two more round trips for new connections."""
-    if site.config.carry_bytes:
+    if site.config.has_parcels:
         await repeat("connecting for parcels", lambda: open_channels(site.journal), _CONNECT_S)
 
 

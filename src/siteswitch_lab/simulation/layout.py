@@ -37,6 +37,7 @@ class Layout:
     acknowledge_early: bool = True
     carry_bytes: int = 0
     replication: Way = "stores"
+    at_risk_seconds: float | None = None
 
     @property
     def caches_by_shard(self) -> bool:
@@ -85,6 +86,7 @@ class Layout:
             tls=Tls(ca_file=Path()),
             slices=self.slices,
             carry_bytes=self.carry_bytes,
+            at_risk_seconds=self.at_risk_seconds,
             acknowledge_early=self.acknowledge_early,
             replication=WAYS[self.replication],
             retention=Retention(revisions=self.revisions, journal_records=self.journal_records),

@@ -148,18 +148,24 @@ class _Service(Front):
         links_size = _length(request, _LINKS_LENGTH, _MAX_LINKS_BYTES)
         all_data = not has_body and _DATA_LENGTH not in request.headers and not links_size
         row_size = MAX_DATA_BYTES if all_data else data_size + links_size
-        content = await bodies.gather(bodies.receive(request, row_size + has_body * bodies.MAX_BODY_BYTES, self.guard))
-        if all_data:
-            data_size = row_size = content.size
-        if content.size < row_size:
-            raise Problem(400, f"The content is shorter than {_DATA_LENGTH} and {_LINKS_LENGTH} say.")
-        body = await content.after(row_size) if has_body else None
-        async with self._large_rows if row_size > bodies.SMALL_BYTES else nullcontext():
-            try:
-                links = _decode_links(content.piece(data_size, links_size)) if links_size else []
-            except (msgspec.DecodeError, UnicodeDecodeError) as error:
-                raise Problem(400, f'The links must be JSON such as [["media", "cat.png"]]: {error}') from None
-            return await self.guard.put(kind, name, data=content.piece(0, data_size), body=body, links=links, **terms)
+        chunks = bodies.receive(request, row_size + has_body * bodies.MAX_BODY_BYTES, self.guard)
+        with self.guard.arrival(kind, name, request.content_length and request.content_length - row_size) as arrival:
+            content = await bodies.gather(arrival.of(chunks, skip=row_size))
+            if all_data:
+                data_size = row_size = content.size
+            if content.size < row_size:
+                raise Problem(400, f"The content is shorter than {_DATA_LENGTH} and {_LINKS_LENGTH} say.")
+            body = await content.after(row_size) if has_body else None
+            async with self._large_rows if row_size > bodies.SMALL_BYTES else nullcontext():
+                data, links = content.piece(0, data_size), _links_in(content.piece(data_size, links_size))
+                return await self.guard.put(kind, name, data=data, body=body, links=links, arrival=arrival, **terms)
+
+
+def _links_in(text: bytes) -> list[Key]:
+    try:
+        return _decode_links(text) if text else []
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise Problem(400, f'The links must be JSON such as [["media", "cat.png"]]: {error}') from None
 
 
 def _length(request: web.BaseRequest, header: str, limit: int) -> int:

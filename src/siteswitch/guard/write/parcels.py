@@ -5,14 +5,13 @@ import math
 
 from msgspec.structs import replace
 
-from siteswitch.payload import Payload
 from siteswitch.protocol.early import allows_early
 from siteswitch.protocol.journal import Carriage, State
 from siteswitch.protocol.keys import Write
 from siteswitch.protocol.versions import Version
 from siteswitch.protocol.writing import is_repair
 from siteswitch.replication.bodies import body_size
-from siteswitch.replication.parcels import Contents, pack
+from siteswitch.replication.parcels import Contents, carries, pack
 from siteswitch.runtime import clock, sealing
 from siteswitch.site import Site
 from siteswitch.stores.carrying import can_carry, carrying
@@ -24,7 +23,7 @@ _KEY_S, _NO_KEY_S, _FIRST_KEY_S = 60.0, 0.5, 0.25
 
 class Packer:
     def __init__(self, site: Site) -> None:
-        self._site, self._most_bytes = site, site.config.carry_bytes if can_carry(site.stores) else 0
+        self._site, self._most_bytes = site, site.config.carry_bytes
         self._keys: dict[int, bytes] = {}
         """By shard."""
         self._shared: set[int] = set()
@@ -34,17 +33,24 @@ class Packer:
 
     async def wish(self, put: Write, state: State | None, *, doubted: bool = False) -> Carriage:
         """The scribe may grant less. An earlier try has `doubted` its condition."""
-        if (revision := put.revision).deleted or revision.key[0] not in self._site.config.kinds:
-            return Carriage.BARE
-        times = _RENDERED_TIMES if self._site.config.kinds[revision.key[0]].render else 1
-        small = max(len(revision.data), body_size(revision) / times, 1) <= self._most_bytes
-        shard = self._site.stores.shard_index(revision.key)
-        if not small or (state and state.alone) or not (await self._has_key(shard) and shard in self._shared):
+        if not (self.is_small(put) and await self.can_seal(put, state)):
             return Carriage.BARE
         early = self._site.config.acknowledge_early and not (put.basis or doubted or (put.condition and is_repair(put)))
         return Carriage.EARLY if early and state and allows_early(state) else Carriage.CARRIED
 
-    def pack(self, put: Write, version: Version, body: Payload | None) -> bytes:
+    def is_small(self, put: Write) -> bool:
+        kind = self._site.config.kinds.get(put.revision.key[0])
+        times = _RENDERED_TIMES if kind and kind.render else 1
+        return max(len(put.revision.data), body_size(put.revision) / times, 1) <= self._most_bytes
+
+    async def can_seal(self, put: Write, state: State | None) -> bool:
+        """Whether a parcel of it would be of use to the other site."""
+        site, key = self._site, put.revision.key
+        if put.revision.deleted or key[0] not in site.config.kinds or (state and state.alone) or not carries(site):
+            return False
+        return await self._has_key(shard := site.stores.shard_index(key)) and shard in self._shared
+
+    def pack(self, put: Write, version: Version, body: bytes | None) -> bytes:
         revision = replace(
             put.revision,
             version=version,
@@ -54,7 +60,7 @@ class Packer:
             basis=put.basis,
         )
         key = self._keys[self._site.stores.shard_index(revision.key)]
-        return pack(key, Contents(revision, body.read() if body else b""))
+        return pack(key, Contents(revision, body))
 
     async def seal_actor(self, actor: str) -> bytes:
         """With the first shard's key, as a transaction's is. A write does not fail for want of it, and names nobody."""

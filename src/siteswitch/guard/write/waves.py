@@ -22,6 +22,7 @@ from siteswitch.guard.write.dates import dated
 from siteswitch.guard.write.parcels import Packer
 from siteswitch.guard.write.pins import Pins
 from siteswitch.guard.write.unseen import safe_condition
+from siteswitch.guard.write.uploads import Upload
 from siteswitch.payload import Payload
 from siteswitch.protocol.journal import STORES, Carriage, Fate, Intent
 from siteswitch.protocol.keys import Head, Verdict, Write
@@ -49,7 +50,7 @@ _STAGE_SECONDS = Histogram(
     ["stage"],
     buckets=(0.002, 0.005, 0.01, 0.02, 0.035, 0.05, 0.075, 0.1, 0.125, 0.15, 0.2, 0.3, 0.5, 1, 5),
 )
-_STAGES = {stage: _STAGE_SECONDS.labels(stage) for stage in ("intent", *STORES, "outcome", "readers")}
+_STAGES = {stage: _STAGE_SECONDS.labels(stage) for stage in ("intent", *STORES, "standby", "outcome", "readers")}
 
 
 def time_stage(stage: str, since: float) -> float:
@@ -62,6 +63,8 @@ class Job(Try):
 
     cell: Cell
     body: Payload | None
+    upload: Upload | None
+    storing_s = 0.0
     booked: dict[str, Booking]
     """By store."""
     has_hung_up: Callable[[], bool] | None
@@ -101,7 +104,7 @@ class _Wave:
         if self._timer:
             self._timer.cancel()
         stored, self._stored, self._timer = self._stored, [], None
-        self._go_on([job for job in stored if job.step == Step.COMMIT])
+        self._go_on([job for job in stored if job.step in (Step.FORWARD, Step.COMMIT)])
 
 
 def _has_hung_up(job: Job) -> bool:
@@ -155,6 +158,7 @@ class Waves:
             Step.VET: self._vet,
             Step.RECALL: self._recall,
             Step.STORE: self._store,
+            Step.FORWARD: self._forward,
             Step.WITHDRAW: self._withdraw,
         }
 
@@ -264,7 +268,8 @@ class Waves:
 
     def _pack(self, job: Job) -> None:
         try:
-            sealed = self._packer.pack(job.row, job.version, job.body)
+            body = b"" if job.body is None else None if job.upload else job.body.read()
+            sealed = self._packer.pack(job.row, job.version, body)
         except Exception as error:
             self._fail(Step.SHIP, [job], error)
             return
@@ -280,6 +285,8 @@ class Waves:
             job.error = Again("the scribe did not say that the intent is safe")
             job.failed(surely=True)
             return
+        if job.upload and carriage == Carriage.SENT and not job.parcel.pins:
+            job.upload.note_late_parcel()
         job.shipped(carriage)
         job.since = time_stage("intent", job.since)
 
@@ -322,19 +329,30 @@ class Waves:
         looks = self._pins.look(() if job.intent.carriage else job.links)  # They are answered meanwhile.
         try:
             if body is not None and named:
-                limiter = job.cell.limiters[named.store]
+                if job.upload:
+                    job.upload.deposit(job.intent, job.version)
+                limiter, began = job.cell.limiters[named.store], clock.now()
                 limiter.capacity.sent(job.booked[named.store], body.size)
                 with self._admission.storing(job.version, body.size):
                     async with limiter.congestion.turn(body.size) if job.author.takes_turns else _NO_TURN:
                         await job.cell.bodies[named.store].put((job.intent.key, job.version), body)
                 limiter.capacity.end(job.booked[named.store], answered=True)
                 job.since = time_stage(named.store, job.since)
+                job.storing_s = job.since - began
             if looks:
                 row = replace(row, revision=replace(row.revision, links=await self._pins.pin(job.links, looks)))
         finally:
             for look in looks:
                 look.cancel()
         return partial(job.prepared, row)
+
+    async def _forward(self, job: Job) -> Callable[[], None]:
+        assert job.upload
+        assert job.body is not None
+        with self._admission.storing(job.version, job.body.size):
+            has_arrived = await job.upload.is_deposited(job.storing_s)
+        job.since = time_stage("standby", job.since)
+        return partial(job.forwarded, has_arrived=has_arrived)
 
     async def _commit(self, jobs: list[Job]) -> list[Verdict]:
         writes = [job.to_commit for job in jobs]

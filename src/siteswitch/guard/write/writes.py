@@ -5,7 +5,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from functools import partial
 
 from msgspec import Struct
@@ -18,16 +18,19 @@ from siteswitch.guard.write.bars import Bars, expect_no_bar
 from siteswitch.guard.write.checks import FENCED_S as FENCED_S
 from siteswitch.guard.write.checks import Again, Checks, Shadowed, refusal
 from siteswitch.guard.write.evictions import Evictions
+from siteswitch.guard.write.exposure import Exposure
 from siteswitch.guard.write.parcels import Packer
 from siteswitch.guard.write.resends import complete_first_try, first_try_stands, judge_lost_tries
 from siteswitch.guard.write.unseen import expect_no_unseen_try
+from siteswitch.guard.write.uploads import Upload, Uploads
 from siteswitch.guard.write.waves import Job, Waves, time_stage
 from siteswitch.network.calls import Unreachable
 from siteswitch.payload import Payload
-from siteswitch.protocol.journal import UNCONFIRMED, Carriage, Fate
+from siteswitch.protocol.journal import UNCONFIRMED, Carriage, Fate, Intent
 from siteswitch.protocol.keys import SLOWEST_BYTES_PER_S, Condition, Key, Result, Write
+from siteswitch.protocol.messages.transfers import Copied
 from siteswitch.protocol.versions import Version
-from siteswitch.protocol.writing import Step, Wait, waits_for
+from siteswitch.protocol.writing import Safety, Step, Wait, waits_for
 from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import Batcher
 from siteswitch.runtime.capacity import Booking
@@ -37,6 +40,7 @@ from siteswitch.stores.cell import Cell
 
 _MAX_IN_FLIGHT = 5_000
 _CLEARED_S = 8.0
+_MOST_SHORTFALLS = 2
 DEADLINE_S = 20.0
 """Every write has its answer by then. One with a large body gets the time to store it twice as well."""
 _WITHDRAWAL_S = 2.0
@@ -49,9 +53,11 @@ class Receipt(Struct, frozen=True):
     carried: bool = False
     """Its data is in the journal, so a failover will not lose it."""
     bare: bool = False
-    """A failover may lose it. Neither is true of a resend."""
+    """A failover may lose it. None of these is true of a resend."""
     late: bool = False
     """It is bare because its parcel was not safe in time. That may yet arrive."""
+    forwarded: bool = False
+    """It is too large to carry, and the standby has it, so a failover will not lose it."""
 
 
 class _Course:
@@ -64,8 +70,11 @@ class _Course:
     doubted: Version = 0
     """This try has seen that its condition may not hold, and has no parcel."""
 
-    def __init__(self, has_hung_up: Callable[[], bool] | None) -> None:
-        self.has_hung_up = has_hung_up
+    shortfalls = 0
+    """So many tries have not got its data to another place."""
+
+    def __init__(self, has_hung_up: Callable[[], bool] | None, ahead: Upload | None) -> None:
+        self.has_hung_up, self.ahead = has_hung_up, ahead
 
     @property
     def may_take_effect(self) -> bool:
@@ -75,7 +84,10 @@ class _Course:
 
 
 class Writer:
-    def __init__(self, site: Site, lease: Lease) -> None:
+    def __init__(self, site: Site, lease: Lease, *, for_clients: bool = False) -> None:
+        """A repair's puts are neither forwarded nor refused for being bare. Their data stays where it came from."""
+        self._for_clients = for_clients
+        self.uploads, self._exposure = Uploads(site, lease.holder), Exposure(site, lease.holder)
         self._site, self._stores, self.lease, self._holder = site, site.stores, lease, lease.holder
         self.admission, self.packer, self._checks = Admission(site, lease), Packer(site), Checks(site, lease)
         self._in_flight = 0
@@ -96,11 +108,13 @@ class Writer:
         *,
         carry: bool = False,
         has_hung_up: Callable[[], bool] | None = None,
+        ahead: Upload | None = None,
     ) -> Receipt:
         """The revision's version is filled in here, and so are its links if their keys are given."""
         if self._in_flight >= _MAX_IN_FLIGHT:
             raise Unavailable(f"This process is overloaded: it has {_MAX_IN_FLIGHT} writes in hand.")
-        course, deadline_s = _Course(has_hung_up), DEADLINE_S + (2 * body.size / SLOWEST_BYTES_PER_S if body else 0)
+        course = _Course(has_hung_up, ahead)
+        deadline_s = DEADLINE_S + (2 * body.size / SLOWEST_BYTES_PER_S if body else 0)
         self._in_flight += 1
         try:
             async with asyncio.timeout(deadline_s - _WITHDRAWAL_S) as limit:
@@ -163,8 +177,12 @@ class Writer:
     ) -> Receipt | Write:
         """The answer, or another write that is to be made in this one's place."""
         write, settled, cell = sent, self._holder.settled, self._stores.cell(sent.revision.key)
-        booked, job = _book(cell, sent), None
+        booked, job, upload = dict[str, Booking](), None, None
         try:
+            if carry and self._for_clients and not self.packer.is_small(sent):
+                _expect_room(cell, sent)
+                upload = await self._send_on(course, sent, body)
+            booked = _book(cell, sent)
             if sent.revision.deleted:
                 # A failover applies a delete that is not known to be refused, so a hopeless one gets no intent.
                 await self.admission.expect()
@@ -173,9 +191,11 @@ class Writer:
                     course.is_resend = True
                     return await self._repeat_answer(sent, verdict.version, verdict.version, settled)
                 write = await self._checks.with_basis(sent, verdict.version)
-            state, doubted = self._holder.state, bool(course.doubted)
-            carriage = await self.packer.wish(write, state, doubted=doubted) if carry else Carriage.BARE
-            made = Job(sent, write, links, carriage, self._holder)
+            carriage, safety = Carriage.CARRIED, Safety.FORWARDED
+            if not upload:
+                carriage, safety = await self._wish(course, write) if carry else (Carriage.BARE, Safety.IF_IN_TIME)
+            made = Job(sent, write, links, carriage, self._holder, safety)
+            made.upload = upload
             made.cell, made.body, made.booked, made.has_hung_up = cell, body, booked, course.has_hung_up
             await self.admission.pass_hold(made.intent)
             self._waves.begin(job := made)
@@ -187,6 +207,11 @@ class Writer:
                     cell.limiters[store].capacity.end(booking)
             elif job.step != Step.DONE:
                 self._waves.give_up(job)
+            if upload:
+                upload.close()
+        if job.fell_short and job.is_harmless:
+            course.shortfalls += 1
+            return sent
         if job.is_doubted:
             course.doubted = job.version
             return sent
@@ -194,8 +219,45 @@ class Writer:
             return await self._explain(course, job, settled)
         assert job.verdict
         await self._acknowledge(job.version, job.waits, job.evicted, job.confirmed)
-        carried, created = job.carriage >= Carriage.CARRIED, job.verdict.result == Result.CREATED
-        return Receipt(job.version, created, carried, not carried, job.carriage == Carriage.SENT)
+        is_safe, created = job.carriage >= Carriage.CARRIED, job.verdict.result == Result.CREATED
+        late = job.carriage == Carriage.SENT
+        return Receipt(job.version, created, is_safe and not upload, not is_safe, late, forwarded=bool(upload))
+
+    async def _send_on(self, course: _Course, put: Write, body: Payload | None) -> Upload | None:
+        """Returns once the last piece has left, so that the intent holds no watermark up for as long as that takes.
+
+        None if the put is to go bare.
+        """
+        revision = put.revision
+        while course.shortfalls < _MOST_SHORTFALLS and await self.packer.can_seal(put, self._holder.state):
+            await self.admission.pass_hold(Intent(revision.key, body=revision.body))
+            await self.admission.expect()
+            if not (upload := self.uploads.begin(revision.key, _store_of(put), course.ahead)):
+                break
+            try:
+                await upload.add_the_rest(body or Payload())
+            except BaseException:
+                upload.close()
+                raise
+            if upload.is_alive:
+                return upload
+            upload.close()
+            course.shortfalls += 1
+        return None
+
+    async def _wish(self, course: _Course, put: Write) -> tuple[Carriage, Safety]:
+        """For one that is not forwarded."""
+        carriage, store = Carriage.BARE, _store_of(put)
+        if course.shortfalls < _MOST_SHORTFALLS:
+            carriage = await self.packer.wish(put, self._holder.state, doubted=bool(course.doubted))
+        if self._for_clients and (course.shortfalls or not carriage):
+            await self._exposure.look(store)
+        if not self._for_clients or self._exposure.may_be_bare(store):
+            return carriage, Safety.IF_IN_TIME
+        if not carriage:
+            await self.admission.expect()  # At the wrong site, that is the answer.
+            raise self._exposure.refusal()
+        return carriage, Safety.PARCEL
 
     async def _explain(self, course: _Course, job: Job, settled: Version) -> Receipt | Write:
         """For a try that is not known to have committed. An earlier one of its request may have."""
@@ -298,12 +360,19 @@ class Writer:
         time_stage("outcome", began)
 
 
-def _book(cell: Cell, write: Write) -> dict[str, Booking]:
-    stores = (write.revision.body.store, "rows") if write.revision.body else ("rows",)
-    for store in stores:
+def _store_of(put: Write) -> Copied:
+    return put.revision.body.store if put.revision.body else "rows"
+
+
+def _expect_room(cell: Cell, write: Write) -> Collection[str]:
+    for store in (stores := dict.fromkeys((_store_of(write), "rows"))):
         if why := cell.limiters[store].capacity.refusal():
             raise Unavailable(f"This site's {store} store {why}.")
-    return {store: cell.limiters[store].capacity.book() for store in stores}
+    return stores
+
+
+def _book(cell: Cell, write: Write) -> dict[str, Booking]:
+    return {store: cell.limiters[store].capacity.book() for store in _expect_room(cell, write)}
 
 
 def _failure(job: Job) -> BaseException:

@@ -16,6 +16,7 @@ from siteswitch.protocol.messages import (
     scrubbing,
     sequels,
     transfers,
+    uploads,
 )
 
 _MODULES = (
@@ -31,6 +32,7 @@ _MODULES = (
     scrubbing,
     sequels,
     transfers,
+    uploads,
 )
 
 CALLS: tuple[type[Call[Any]], ...] = tuple(

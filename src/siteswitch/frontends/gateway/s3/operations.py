@@ -21,7 +21,17 @@ from siteswitch.frontends.gateway.s3.listings import timestamp
 from siteswitch.frontends.gateway.s3.uploads import PART_NUMBERS, Upload, Uploads, etag_of
 from siteswitch.frontends.http import bodies
 from siteswitch.frontends.http.headers import has_hung_up
-from siteswitch.guard import Condition, ConditionFailed, Guard, Key, NotFound, OutcomeUnknown, Overtaken, Refused
+from siteswitch.guard import (
+    Arrival,
+    Condition,
+    ConditionFailed,
+    Guard,
+    Key,
+    NotFound,
+    OutcomeUnknown,
+    Overtaken,
+    Refused,
+)
 from siteswitch.guard.files import BlockDigests, File, Files, Opened, erase
 from siteswitch.payload import Payload
 from siteswitch.protocol.keys import MAX_NAME_BYTES, Head
@@ -103,21 +113,16 @@ class Operations:
         stored, condition = headers.to_store(call), await self._condition(call)
         if body.size() > bodies.SMALL_BYTES:
             await self._guard.expect_write()
-        payload, description = await _gather(
-            body.pieces(), lambda: f'"{body.md5.hexdigest()}"', stored, body.checksums, headers.asks_for_public(call)
-        )
-        once = tries.idempotency_key(call, payload.digest.hex())
-        store = partial(
-            self._store,
-            call.key,
-            payload,
-            description,
-            once,
-            tries.is_first(call),
-            is_gone=partial(has_hung_up, call.request),
-        )
-        async with self._refusing_for_good(call, "put", call.key, once):
-            await self._while_it_matches(call, condition, store)
+        with self._guard.arrival(*call.key, body.size()) as arrival:
+            pieces, public = arrival.of(body.pieces()), headers.asks_for_public(call)
+            payload, description = await _gather(
+                pieces, lambda: f'"{body.md5.hexdigest()}"', stored, body.checksums, public
+            )
+            once = tries.idempotency_key(call, payload.digest.hex())
+            store = partial(self._store, call.key, payload, description, once, tries.is_first(call), arrival=arrival)
+            async with self._refusing_for_good(call, "put", call.key, once):
+                is_gone = partial(has_hung_up, call.request)
+                await self._while_it_matches(call, condition, partial(store, is_gone=is_gone))
         return web.Response(headers={"ETag": description.etag, **body.checksums})
 
     async def _copy(self, call: Call) -> Fields:
@@ -196,6 +201,7 @@ class Operations:
         first_try: bool,
         condition: Condition | None,
         is_gone: Callable[[], bool] | None = None,
+        arrival: Arrival | None = None,
     ) -> Version:
         receipt = await self._guard.put(
             *key,
@@ -206,6 +212,7 @@ class Operations:
             first_try=first_try,
             dated=True,
             has_hung_up=is_gone,
+            arrival=arrival,
         )
         return receipt.version
 
