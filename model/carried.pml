@@ -3,7 +3,8 @@
  * It follows protocol/early.py, protocol/promotion.py and protocol/writing.py.
  *
  * A record enters the journal as it becomes safe. Answers are not steps: every answer that a guard may give counts as
- * given, even after a failover. Each macro that is tested with #ifdef or #ifndef removes one safeguard.
+ * given, even after a failover. Each macro that is tested with #ifdef or #ifndef removes one safeguard,
+ * but UPLOADS, which adds puts whose parcels have only their rows, and whose bodies are forwarded to the standby.
  */
 
 #ifndef WRITES
@@ -26,6 +27,8 @@ typedef Write {
     bool retried;
     bool parcel;   /* is safe */
     bool early;
+    bool large;    /* it is forwarded */
+    bool body;     /* is durable at the standby */
     byte epoch;    /* the failovers before its intent */
     bool looked;   /* its guard has seen that its condition holds, or need not look */
     bool shadowed; /* an earlier try was early, conditional and open at its intent */
@@ -77,6 +80,8 @@ inline check() {
     EACH(v) {
         assert(!(ACKNOWLEDGED(v) && (w[v].parcel || w[v].fate != committed) && !w[v].row)); /* only a bare put is lost */
         assert(!(TOLD_REFUSED(v) && w[v].row));
+        assert(!(w[v].large && ACKNOWLEDGED(v) && !w[v].row));
+        assert(!(w[v].large && w[v].row && !w[v].body)); /* no row of a forwarded put dangles, anywhere */
         for (u : 1 .. v - 1) {
             assert(!(w[u].row && w[v].row && w[u].client == w[v].client)); /* it takes effect once */
             /* No recovery applies a try after its resend has been told that their condition failed. */
@@ -128,11 +133,20 @@ inline intend(carried) {
     skip
 }
 
-inline again(i, carried) {
+/* Its parcel and its body may each never arrive. The try is then refused, and the next may be bare. */
+inline intend_large() {
+    w[last].large = true;
+#ifdef LARGE_PUT_EARLY
+    intend(true);
+#else
+    intend(false);
+#endif
+}
+
+inline repeat(i) {
     last++;
     w[last].deletes = w[i].deletes; w[last].conditional = w[i].conditional; w[last].expected = w[i].expected;
     w[last].client = w[i].client; w[i].retried = true; w[last].after_loss = w[w[i].client].lost;
-    intend(carried);
 }
 
 /* `judge` in sql/commits.sql. */
@@ -216,13 +230,26 @@ inline look(i) {
 #define STEPS(i) \
     :: d_step { !deciding && i <= last && w[i].early && !w[i].stray && !w[i].parcel && w[i].looked && UNSEALED(i); \
                 w[i].parcel = true; check(); skip } \
-    :: d_step { !deciding && i <= last && w[i].fate == none && w[i].verdict == none && w[i].looked; judge(i); check(); skip } \
+    :: d_step { !deciding && i <= last && w[i].fate == none && w[i].verdict == none && w[i].looked && \
+                (!w[i].large || ARRIVED(i)); judge(i); check(); skip } \
     :: d_step { !deciding && i <= last && w[i].fate == none && w[i].verdict == none && !w[i].looked; look(i) } \
     :: d_step { !deciding && i <= last && w[i].fate == none && w[i].verdict == none; w[i].verdict = fails } \
     :: d_step { !deciding && i <= last && w[i].fate == none && w[i].verdict != none; \
                 w[i].fate = (w[i].verdict == commits -> committed : refused); check(); skip } \
-    :: d_step { !deciding && i <= last && last < WRITES && MAY_RETRY(i); again(i, true) } \
-    :: d_step { !deciding && i <= last && last < WRITES && MAY_RETRY(i); again(i, false) }
+    :: d_step { !deciding && i <= last && last < WRITES && MAY_RETRY(i); repeat(i); intend(true) } \
+    :: d_step { !deciding && i <= last && last < WRITES && MAY_RETRY(i); repeat(i); intend(false) }
+
+#ifdef COMMITS_BEFORE_ITS_BODY
+#define ARRIVED(i) w[i].parcel
+#elif defined(COMMITS_BEFORE_ITS_ROW)
+#define ARRIVED(i) w[i].body
+#else
+#define ARRIVED(i) (w[i].parcel && w[i].body)
+#endif
+#define UPLOADING(i) \
+    :: d_step { !deciding && i <= last && w[i].large && !w[i].parcel && UNSEALED(i); w[i].parcel = true } \
+    :: d_step { !deciding && i <= last && w[i].large && !w[i].body && w[i].fate == none; w[i].body = true } \
+    :: d_step { !deciding && i <= last && last < WRITES && !w[i].deletes && MAY_RETRY(i); repeat(i); intend_large() }
 
 active proctype site() {
 end:
@@ -240,6 +267,9 @@ end:
         if
         :: d_step { intend(false) }
         :: d_step { intend(true) }
+#ifdef UPLOADS
+        :: d_step { !w[last].deletes; intend_large() }
+#endif
         :: d_step {
             !w[last].deletes; intend(true); w[last].stray = true; w[last].verdict = fails;
 #ifdef PARCEL_SENT_WITH_THE_INTENT
@@ -249,6 +279,9 @@ end:
         fi
     }
     STEPS(1) STEPS(2) STEPS(3)
+#ifdef UPLOADS
+    UPLOADING(1) UPLOADING(2) UPLOADING(3)
+#endif
 #if WRITES > 3
     STEPS(4)
 #endif

@@ -10,6 +10,7 @@ from siteswitch_lab.simulation.layout import Layout
 
 CHANGES = {
     "carry_bytes": lambda size: size // 2 + 1,
+    "at_risk_seconds": lambda _: 0,
     "acknowledge_early": lambda early: not early,
     "detection_seconds": lambda seconds: seconds + 0.1,
     "private_network": lambda private: not private,

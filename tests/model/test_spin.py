@@ -9,7 +9,7 @@ import pytest
 
 MODELS = Path(__file__).parents[2] / "model"
 SOUND = [("epochs",), ("epochs", "WIPE"), ("epochs", "ALONE"), ("epochs", "SNAPSHOT"), ("leases",), ("takeover",)]
-SOUND += [("carried",), ("carried", "KEYED=0")]
+SOUND += [("carried",), ("carried", "KEYED=0"), ("carried", "UPLOADS", "FAILOVERS=1")]
 SOUND += [("bars",), ("readers",)]
 SOUND += [("tables",), *(("tables", more, "TROUBLES=1") for more in ("DELETES", "SCHEMA", "INCOMPLETE"))]
 BROKEN = [
@@ -47,6 +47,9 @@ BROKEN = [
     ("carried", "REFUSED_BEFORE_THAT_IS_SAFE"),
     ("carried", "CONDITIONAL_PUT_EARLY_BESIDE_A_RIVAL"),
     ("carried", "NO_LOOK"),
+    ("carried", "UPLOADS", "COMMITS_BEFORE_ITS_BODY"),
+    ("carried", "UPLOADS", "COMMITS_BEFORE_ITS_ROW"),
+    ("carried", "UPLOADS", "LARGE_PUT_EARLY"),
     ("carried", "RESEND_NOT_SHADOWED"),
     ("carried", "LOOK_BEFORE_THE_VERSION"),
     ("carried", "TWO_TRIES_EARLY"),

@@ -9,7 +9,7 @@ import pytest
 from siteswitch.protocol.journal import Carriage, Fate
 from siteswitch.protocol.keys import TRIAL, Body, Condition, Result, Revision, Verdict, Write
 from siteswitch.protocol.versions import pack
-from siteswitch.protocol.writing import Step, Try, Wait
+from siteswitch.protocol.writing import Safety, Step, Try, Wait
 
 KEY, VERSION, ABSENT = ("page", "a"), pack(1, 1), Condition(exists=False)
 PUT, DELETE = Revision(KEY, 0, data=b"text", body=Body("content", 1, b"")), Revision(KEY, 0, deleted=True)
@@ -27,6 +27,7 @@ def answers(it):
         Step.SHIP: [lambda it, c=c: it.shipped(c) for c in Carriage if c <= it.intent.carriage],
         Step.VET: [lambda it: it.vetted(CALM.state, None)],
         Step.LOOK: [lambda it, lost=lost: it.looked(None, lost) for lost in ((), [it.intent])],
+        Step.FORWARD: [lambda it, yes=yes: it.forwarded(has_arrived=yes) for yes in (True, False)],
         Step.COMMIT: [lambda it, v=v: it.judged(v) for v in VERDICTS],
         Step.QUEUE: [lambda it, v=v: it.judged(v) for v in VERDICTS if v.result != Result.CONTENDED],
         Step.WITHDRAW: [lambda it, safely=safely: it.withdrawn(safely=safely) for safely in (False, True)],
@@ -63,6 +64,8 @@ def tries():
     ):
         for carriage in (Carriage.BARE, Carriage.CARRIED, Carriage.EARLY):
             yield Try(put := Write(PUT, condition, request, dated=dated), put, links, carriage, holder)
+        for carriage, safety in ((Carriage.EARLY, Safety.PARCEL), (Carriage.CARRIED, Safety.FORWARDED)):
+            yield Try(put, put, links, carriage, holder, safety)
         yield Try(delete := Write(DELETE, condition, request), delete, (), Carriage.BARE, holder)
 
 
@@ -79,6 +82,9 @@ def test_every_way_through_keeps_the_rules():
         if told_refused or it.is_harmless:
             assert it.fate in (None, Fate.REFUSED)
             assert not (may_be_applied and it.version) or (it.was_withdrawn and not told_refused)
+        if Step.COMMIT in taken and it.safety != Safety.IF_IN_TIME:
+            assert it.carriage >= Carriage.CARRIED and not it.fell_short
+            assert it.safety == Safety.PARCEL or (Step.FORWARD in taken) == (Step.STORE in taken)
         if it.fate == Fate.COMMITTED:
             needs_no_outcome = it.carriage == Carriage.EARLY and not it.verdict.resent
             assert (Wait.OUTCOME in it.waits) != needs_no_outcome

@@ -63,6 +63,7 @@ DRILLS = (
     large_writes.LARGE_FILES,
     large_writes.LAGGING_REJOIN,
     large_writes.OVERFILLED_SWITCH,
+    large_writes.UPLOADS,
     Drill("saturated-link", pressure.saturated_link, NO_FAILOVER),
     Drill("overload", pressure.overload, NO_FAILOVER, {"web": 1}),
     Drill("swamped-stores", pressure.swamped_stores, NO_FAILOVER, HA),

@@ -6,10 +6,11 @@ Each has a load of its own. The benchmarks of the same names time the first thre
 
 import time
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 
-from siteswitch_lab.drills.base import NO_FAILOVER, NO_MOVE, Drill, stall, switch_under_load, unstall
+from siteswitch_lab.drills.base import NO_FAILOVER, NO_MOVE, Drill, repair, stall, switch_under_load, unstall
 from siteswitch_lab.judge.pauses import gaps, kind_of
-from siteswitch_lab.judge.record import Call
+from siteswitch_lab.judge.record import Call, Finding, parse_version
 from siteswitch_lab.judge.trial import Trial
 from siteswitch_lab.judge.verdicts import PLANNED
 from siteswitch_lab.judge.workload import Sizes, Workload
@@ -76,6 +77,32 @@ def overfilled_switch(trial: Trial) -> None:
     switch_under_load(trial)
 
 
+def uploads_in_a_power_cut(trial: Trial) -> None:
+    """Upload 10 files of about 1 MB a second, stall blobs for 4 s, and later cut the writer's power. None is lost."""
+    with trial.load():
+        time.sleep(WARM_UP_SECONDS)
+        stalled = trial.now()
+        stall(trial, "blobs")
+        time.sleep(4)
+        unstall(trial, "blobs")
+        trial.wait_until(lambda: not trial.status()["at_risk_keys"], 30)
+        time.sleep(WARM_UP_SECONDS)
+        cut = trial.now()
+        trial.fault("kill", trial.writer)
+    trial.survey(failover := trial.failover())
+    uploads = [call for call in trial.calls() if call.method == "PUT" and call.kind == "media" and call.acknowledged]
+    trial.premise(sum(call.end > cut - 1 for call in uploads) >= 3, "uploads that were acknowledged in the last second")
+    trial.expect(any(call.bare and call.start > stalled for call in uploads), "uploads go on, bare, through a stall")
+    versions = {call.version for call in uploads}
+    lost = [line.key for line in trial.report(failover).findings if _is_missing(line, versions)]
+    trial.expect(not lost, f"none of {len(uploads)} acknowledged uploads is lost", lost[:10])
+    repair(trial)
+
+
+def _is_missing(line: Finding, acknowledged: set[int]) -> bool:
+    return line.finding in ("lost", "maybe_lost", "dangling") and parse_version(line.version) in acknowledged
+
+
 def _kind_by_size(write: Call) -> str:
     if (kind := kind_of(write)) != "media":
         return kind
@@ -91,6 +118,8 @@ _PAGES = Workload(range(5000), range(100), 150 / PUT_SHARE, file_share=0, page_s
 LARGE_PAGES = Drill("large-pages", large_pages, NO_FAILOVER, workload=_PAGES)
 LARGE_FILES = Drill("large-files", large_files, NO_MOVE, workload=_uploads(80, 70_000, rtt_ms=160, mbit=600))
 LAGGING_REJOIN = Drill("lagging-rejoin", lagging_rejoin, (PLANNED,), workload=_uploads(27, 90_000))
+_UPLOADS = replace(_uploads(10, 0), files=range(200), file_sizes=Sizes(700_000, 0.8, 8 << 20))
+UPLOADS = Drill("uploads-in-a-power-cut", uploads_in_a_power_cut, (PLANNED,), {"carry_bytes": None}, _UPLOADS)
 _MIXED = Sizes(100_000, 1.6, 1_500_000)
 _FILES_PER_SECOND = 1.5 * NARROW_MBIT * 125_000 / _MIXED.mean
 _BULK = Workload(range(500), range(1000), 3 * _FILES_PER_SECOND, file_share=1 / 3, file_sizes=_MIXED, mbit=NARROW_MBIT)

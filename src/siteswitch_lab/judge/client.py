@@ -117,7 +117,7 @@ class Client:
             call.redirects += 1
         if call.acknowledged and (epoch := answer.get("Lorewiki-Epoch", "")).isdecimal():
             call.epoch, call.carried = int(epoch), "Lorewiki-Carried" in answer
-            call.bare = answer.get("Lorewiki-Bare") == "1"
+            call.bare, call.forwarded = answer.get("Lorewiki-Bare") == "1", "Lorewiki-Forwarded" in answer
         elif call.acknowledged:
             call.flaw = "an acknowledgement with no Lorewiki-Epoch"
 

@@ -146,6 +146,11 @@ class History:
     def may_be_carried(self, put: Call) -> bool:
         return not put.bare and max(put.size, 1) <= self._carry_bytes
 
+    def may_have_a_parcel(self, put: Call) -> bool:
+        """A larger put's has only its row, and counts only if the standby has its body."""
+        answered = put.acknowledged and not put.attempt and not self.pages_are_adopted
+        return self.may_be_carried(put) or put.forwarded or bool(self._carry_bytes and not (put.bare or answered))
+
     def _take_the_unread_as_loaded(self) -> None:
         plan = next((step.result for step in self.record.steps if step.role == "plan"), {})
         if "listable_files" in plan:

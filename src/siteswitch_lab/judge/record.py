@@ -75,6 +75,7 @@ class Call(msgspec.Struct, array_like=True, gc=False):
     cached_at: float | None = None  # When a Django site made the cache entry that it read.
     bare: bool = False  # The site said that none of this write's data is in the journal.
     carried: bool = False  # The site said that all of it is.
+    forwarded: bool = False  # The site said that the standby has it.
 
     @property
     def acknowledged(self) -> bool:

@@ -1,4 +1,4 @@
-"""A put that was acknowledged as carried outlasts a failover, however far the stores lag.
+"""A put that was acknowledged as carried, or as forwarded, outlasts a failover, however far the stores lag.
 
 `freshness` finds a loss that the report omits. This module finds one that the report lists.
 """
@@ -27,7 +27,7 @@ def _exempt_until(history: History, failover: Failover) -> float:
 def _check(history: History, failover: Failover, ledger: Ledger) -> None:
     since = _exempt_until(history, failover)
     for key, key_history in history.keys.items():
-        puts = (put for put in key_history.acknowledged if put.carried and put.sent > since)
+        puts = (put for put in key_history.acknowledged if (put.carried or put.forwarded) and put.sent > since)
         carried = {put.version for put in puts if failover.exposes(put.version)}
         line = failover.lines.get(key)
         # A page also dangles for want of a file that it lists, which may be bare.

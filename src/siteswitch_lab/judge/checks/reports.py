@@ -68,7 +68,7 @@ def _was_replaced(history: History, failover: Failover, key: Key, version: int) 
         and read.version > version
         and read.sent > failover.step.end
         and read.write in writes
-        and history.may_be_carried(writes[read.write].calls[0])
+        and history.may_have_a_parcel(writes[read.write].calls[0])
         and any(
             not (call.acknowledged or call.refused) and read.version <= history.highest_version(call)
             for call in writes[read.write].calls
@@ -95,7 +95,7 @@ def _check_stalled_writes(history: History, failover: Failover, ledger: Ledger) 
             continue
         if _was_replaced(history, failover, key, last.version):
             continue
-        began = -math.inf if history.may_be_carried(last) else key_history.writes[last.write].began
+        began = -math.inf if history.may_have_a_parcel(last) else key_history.writes[last.write].began
         if began > since[last.kind] and not key_history.may_be_absent(last.version, failover.step.end):
             known += 1
             if key not in failover.lines or parse_version(failover.lines[key].version) < last.version:

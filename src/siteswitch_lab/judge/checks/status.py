@@ -43,7 +43,7 @@ def _stalled(history: History, store: str) -> Iterator[Lack]:
         until = min([following.start if following else math.inf, *(end for end in ends if end > stall.start)])
         for (kind, _), key_history in history.keys.items():
             puts = (c for c in key_history.acknowledged if c.method == "PUT" and not c.attempt and stall.end < c.start)
-            if kind in kinds and (put := next(puts, None)) and put.end < until and not history.may_be_carried(put):
+            if kind in kinds and (put := next(puts, None)) and put.end < until and not history.may_have_a_parcel(put):
                 # A delete reaches the standby through the journal, and makes the put moot.
                 deleted = key_history.deletes.reached(put.version) if key_history.deletes else math.inf
                 yield put, min(until, deleted)
