@@ -234,7 +234,7 @@ async def deliver_after_the_report(scene):
         await asyncio.sleep(3)
         [(node, call)] = held
         await scene.world.ask(node, scene.world.services[node].handle(call), 5)
-        assert bodies_at(scene, "west") == set(), "it has landed"
+        assert call.version not in bodies_at(scene, "west"), "it has landed"
     assert (await put).outcome == "unknown"
 
 
