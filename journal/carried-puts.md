@@ -20,7 +20,7 @@ The scribe sends each shipment to one keeper in each place that has room. So a t
 ## The rule
 
 An earlier draft applied every open carried put at a failover, judging its condition again. That needed each key's outcomes recorded in version order, and rows undone at the new site.
-Only unconditional puts need one round trip, so only they are *early*, and only they are applied without an outcome. No outcome is held back, and a row that has arrived still proves its commit. `protocol/early.py` has the rule.
+Only unconditional puts were made *early*, and applied without an outcome. [Conditional ones followed](waits.md#conditional-puts-in-one-round-trip), under the same rule. No outcome is held back, and a row that has arrived still proves its commit. `protocol/early.py` has the rule.
 
 | Safeguard | Without it |
 | --- | --- |
