@@ -38,6 +38,11 @@ It does so only when a put is about to go bare, and then not again for as long a
 
 A small put is held to the limit as well. If its parcel is not safe, that try is refused, and the next finds out whether it may go bare.
 
+## What an independent check found
+
+- `status` took a forwarded put for a carried one, and said that nothing was at risk after the standby's store had been restored to before it. Its intent now says that it is forwarded, and its body counts until the watermark has passed it.
+- With `at_risk_seconds`, the resend of a large put that had outlasted a failover got 503 until the rejoin. It now gets its first answer.
+
 ## Figures
 
 [timings.py](uploads/timings.py), on a small lab at 80 ms and 1,000 Mbit/s. It is one run, at a load of about 60 on 32 cores. Each is the median of seven, in ms from the client's last byte. The bare ones ran in the same lab, during a stall.

@@ -1,6 +1,7 @@
 """A put that is too large to carry is acknowledged once the standby has it. Each safeguard is taken out in turn."""
 
 import asyncio
+import copy
 import random
 from dataclasses import replace
 from functools import partial
@@ -245,6 +246,27 @@ def test_no_body_lands_once_its_put_is_over(monkeypatch):
         offences(deliver_after_the_report)
 
 
+async def restore_the_standbys_files(scene):
+    scene.faults.loses_data, west = True, scene.world.storage.sites["west"]
+    backup = {name: copy.copy(part) for name, part in vars(west.bodies["blobs"]).items()}
+    lag(scene, "rows", 600)
+    assert (await scene.put(**LARGE)).forwarded
+    await asyncio.sleep(3)
+    assert (await scene.status()).at_risk_keys == 0
+    lag(scene, "blobs", 600)
+    with scene.faults._down(west.servers["blobs"]):
+        vars(west.bodies["blobs"]).update(backup)
+        await asyncio.sleep(0.3)
+    await asyncio.sleep(15)
+    assert (await scene.status()).at_risk_keys in (1, None)
+    async with scene.failed_over(no_repair=True):
+        assert scene.findings() == [(FILE, "dangling")]
+
+
+def test_a_forwarded_put_is_at_risk_again_if_the_standby_loses_its_body():
+    assert offences(restore_the_standbys_files) == []
+
+
 async def upload_through_a_switch(scene):
     switch, puts = asyncio.create_task(scene.operator.order(Switch("west"))), []
     while not switch.done():
@@ -294,8 +316,10 @@ def test_the_limit_holds_for_a_small_put_whose_parcel_is_not_safe(limit_s):
 async def fail_over_and_rejoin(scene):
     is_limited = scene.world.layout.at_risk_seconds is not None
     assert ("at_risk_seconds" in (await scene.operator.order(Failover("west", dry_run=True))).reason) == is_limited
+    earlier = await scene.put(PAGE, idempotent=True, **LARGE)
     async with scene.failed_over():
-        put = await scene.put(site="west", **LARGE)
+        assert (await scene.resend(earlier)).version == earlier.version
+        put = await scene.put(site="west", idempotent=True, **LARGE)
         assert (put.refusal is Unavailable if is_limited else put.bare) and took_s(put) < 3 * TRIP_S
         assert (await scene.put(site="west")).carried
     assert (await scene.operator.order(Rejoin("east"))).outcome == "done"

@@ -106,7 +106,7 @@ def minds_losses(sent: Write) -> bool:
     return bool(sent.condition) and not sent.knows_losses and author_of(sent).is_told_of_losses
 
 
-def intent_for(write: Write, links: Sequence[Key], carriage: Carriage) -> Intent:
+def intent_for(write: Write, links: Sequence[Key], carriage: Carriage, safety: Safety) -> Intent:
     revision, listed = write.revision, links or [link.key for link in write.revision.links]
     return Intent(
         revision.key,
@@ -121,6 +121,7 @@ def intent_for(write: Write, links: Sequence[Key], carriage: Carriage) -> Intent
         sealed_actor=write.sealed_actor,
         lists=tuple(sorted(set(map(key_hash, listed)))) if listed else (),
         conditional=carriage == Carriage.EARLY and write.condition is not None,
+        forwarded=safety == Safety.FORWARDED and revision.body is not None,
     )
 
 
@@ -139,7 +140,7 @@ class Try:
         """`write` is the one that was `sent`, but that a delete has been given its basis."""
         self.safety = safety
         self.sent, self.write, self.links, self._holder = sent, write, links, holder
-        self.author, self.intent = author_of(sent), intent_for(write, links, carriage)
+        self.author, self.intent = author_of(sent), intent_for(write, links, carriage, safety)
         self.step = Step.INTEND
         self.version: Version = 0
         self.at = 0
@@ -309,7 +310,7 @@ _ROUTE: tuple[tuple[Step, Callable[[Try], object]], ...] = (
     (Step.LOOK, lambda it: it._needs_a_look()),
     (Step.RECALL, lambda it: it.lost and minds_losses(it.sent)),
     (Step.STORE, lambda it: it._needs_storing()),
-    (Step.FORWARD, lambda it: it.safety == Safety.FORWARDED and it.intent.body and not it._is_doomed),
+    (Step.FORWARD, lambda it: it.intent.forwarded and not it._is_doomed),
     (Step.COMMIT, lambda _: True),
     (Step.QUEUE, lambda _: True),
 )

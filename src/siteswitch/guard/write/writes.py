@@ -194,6 +194,8 @@ class Writer:
             carriage, safety = Carriage.CARRIED, Safety.FORWARDED
             if not upload:
                 carriage, safety = await self._wish(course, write) if carry else (Carriage.BARE, Safety.IF_IN_TIME)
+            if not carriage and safety == Safety.PARCEL:
+                return await self._answer_without_a_try(sent)
             made = Job(sent, write, links, carriage, self._holder, safety)
             made.upload = upload
             made.cell, made.body, made.booked, made.has_hung_up = cell, body, booked, course.has_hung_up
@@ -254,10 +256,14 @@ class Writer:
             await self._exposure.look(store)
         if not self._for_clients or self._exposure.may_be_bare(store):
             return carriage, Safety.IF_IN_TIME
-        if not carriage:
-            await self.admission.expect()  # At the wrong site, that is the answer.
-            raise self._exposure.refusal()
         return carriage, Safety.PARCEL
+
+    async def _answer_without_a_try(self, put: Write) -> Receipt:
+        """It may not go bare. But it may be at the wrong site, or be the resend of a put that has taken effect."""
+        await self.admission.expect()
+        if put.request and not put.first_try and (receipt := await self.earlier_try(put)):
+            return receipt
+        raise self._exposure.refusal()
 
     async def _explain(self, course: _Course, job: Job, settled: Version) -> Receipt | Write:
         """For a try that is not known to have committed. An earlier one of its request may have."""

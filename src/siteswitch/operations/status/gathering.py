@@ -56,11 +56,12 @@ def _writes_of(batch: Batch, delivered: Version) -> list[Intent]:
     return [replace(i, carriage=Carriage.BARE) if i.version <= delivered else i for i in batch.committed] + rows
 
 
-def _hash(stores: Stores, intent: Intent) -> int:
+def _hash(stores: Stores, store: Store, intent: Intent) -> int:
     """It is odd for a write whose data is in the journal. The standby may trail by that, but no failover loses it,
     unless the writer is alone with the journal. Half of it, divided by the number of cells, leaves the key's cell.
     The quotient ends in its `key_hash`."""
-    return _name(stores, intent.key) << 1 | (intent.carriage >= Carriage.CARRIED)
+    is_in_journal = intent.carriage >= Carriage.CARRIED and not (intent.forwarded and store in stores.bodies)
+    return _name(stores, intent.key) << 1 | is_in_journal
 
 
 def _name(stores: Stores, key: Key) -> int:
@@ -74,7 +75,7 @@ class _Backlog:
     def __init__(self, store: Store, stores: Stores, since: Version) -> None:
         self._since = since
         """It is given every write above this."""
-        self._store, self._hash = store, partial(_hash, stores)
+        self._store, self._hash = store, partial(_hash, stores, store)
         self._versions, self._hashes = array("q"), array("q")
         """Of its writes, oldest first. Keeping the keys themselves would take ten times the memory."""
         self._batches: deque[tuple[Version, int]] = deque()

@@ -59,7 +59,7 @@ class Window:
             yield page
 
     def add_write(self, intent: Intent) -> None:
-        if intent.carriage and self.carried.get(intent.key, intent).version <= intent.version:
+        if intent.carriage and not intent.forwarded and self.carried.get(intent.key, intent).version <= intent.version:
             if intent.carriage < Carriage.CARRIED:
                 self.sent.setdefault(intent.key, []).append(intent)
             else:
