@@ -12,6 +12,7 @@ from steps import FILE, PAGE, until
 from siteswitch.guard import Condition
 from siteswitch.guard.write import admission
 from siteswitch.guard.write.admission import Admission
+from siteswitch.guard.write.uploads import Uploads
 from siteswitch.journal.parcels import Depot
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol import early, writing
@@ -104,8 +105,9 @@ class Scene:
 
 
 async def play(script, *cast):
+    """Every lane counts as trailing, so that a large put is bare at once. test_uploads.py has those that are not."""
     await asyncio.sleep(4)
-    with (scene := Scene(*cast)).ending:
+    with mock.patch.object(Uploads, "begin", return_value=None), (scene := Scene(*cast)).ending:
         return await script(scene)
 
 

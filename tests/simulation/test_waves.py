@@ -101,7 +101,7 @@ def test_a_slow_body_or_shard_holds_up_no_other_write(slow):
 WRITES = {
     "early put": put,
     "conditional put": partial(put, condition=Condition(exists=True)),
-    "large put": lambda guard: guard.put("page", "a", data=bytes(2 * CARRYING.carry_bytes), body=BODY),
+    "bare put": lambda guard, **terms: guard.put("page", "a", data=bytes(2 * CARRYING.carry_bytes), body=BODY, **terms),
     "delete": lambda guard, **terms: guard.delete("page", "a", **terms),
 }
 
@@ -151,7 +151,7 @@ async def reach_the_deadline(kind, label, answered, answer, then, scene):
         ("early put", "cache.evict", False, OutcomeUnknown),
         ("conditional put", "rows.read", True, Unavailable),
         ("conditional put", "Ship", True, Unavailable),
-        ("large put", "Confirm", False, OutcomeUnknown),
+        ("bare put", "Confirm", False, OutcomeUnknown),
         ("delete", "rows.preview", True, Unavailable),
         ("delete", "rows.commit", True, OutcomeUnknown),
     ],
