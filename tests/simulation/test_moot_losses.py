@@ -210,7 +210,8 @@ async def record_a_moot_loss_again(world, clients, faults, operator):
     await asyncio.sleep(3)
     restore = Stage(world, clients, faults, operator).back_up("east")
     with faults.lagging("rows", 30):
-        replaced = await write(clients, PAGE, padding=MIXED)
+        with faults.lagging("content", 2):  # So it goes bare.
+            replaced = await write(clients, PAGE, padding=MIXED)
         await write(clients, PAGE)
         with faults.stopped("east"):
             await restore()
