@@ -180,8 +180,8 @@ async def cancel_a_write(kind, label, fate, scene):
 
     async def cancel(called):
         seen[called] += 1
-        # A delete first asks the scribe whether this site takes writes.
-        if called == label and seen[called] > 2 * (kind == "delete" and label == "Intend"):
+        # A delete or a large put first asks the scribe whether this site takes writes.
+        if called == label and seen[called] > 2 * (kind in ("delete", "bare put") and label == "Intend"):
             tasks[0].cancel()
 
     async def write(guard):
