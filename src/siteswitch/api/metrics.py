@@ -13,6 +13,7 @@ from prometheus_client.core import GaugeMetricFamily
 from prometheus_client.registry import Collector
 
 from siteswitch.controller.desk import Desk
+from siteswitch.protocol.arming import Cause
 from siteswitch.protocol.cases import SiteStatus, Status
 from siteswitch.protocol.operations import Rehearse
 from siteswitch.runtime.faults import FAULTS
@@ -67,6 +68,7 @@ class _StatusGauges(Collector):
             ("places", "Places in the configuration.", self.places),
             ("places_answering", "Places whose keepers answer this controller.", len(status.places_answering)),
             ("operation_running", "1 while an operation runs.", status.operation is not None),
+            ("armed", "1 while a failover is armed.", status.armed is not None),
             ("rehearsal_passed_timestamp_seconds", "When a rehearsal last passed, or 0.", self.rehearsed),
         ):
             yield _gauge(name, help_, [], {(): value})
@@ -75,6 +77,11 @@ class _StatusGauges(Collector):
             "1 for the state that the site is in.",
             ["site", "state"],
             {(name, state): site.state == state for name, site in sites for state in _STATES},
+        )
+        cause = status.disarmed and status.disarmed.cause
+        causes: dict[tuple[str, ...], float | None] = {(one,): one == cause for one in get_args(Cause)}
+        yield _gauge(
+            "disarmed", "1 for what has ended the arming, until the next `arm` or `disarm`.", ["cause"], causes
         )
         taking: dict[tuple[str, ...], float | None] = {(name,): site.takes_writes for name, site in sites}
         yield _gauge("site_takes_writes", "1 if the site is the writer and is able to commit.", ["site"], taking)

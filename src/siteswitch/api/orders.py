@@ -12,6 +12,7 @@ from siteswitch.api import views
 from siteswitch.api.routing import ID_PATTERN, Call, KeyQuery, Refusal, Route, Routes, json_response, version_from
 from siteswitch.config import Config
 from siteswitch.protocol import cases, operations
+from siteswitch.protocol.arming import LEAST_AFTER_S
 from siteswitch.protocol.transactions import is_row
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import persist
@@ -78,6 +79,10 @@ def _validate(order: operations.AnyOrder, config: Config) -> None:
     for name, most in _MOST.items():
         if not 0 < field(name, 1) <= most:
             raise Refusal(400, f"`{name}` must be above 0 and at most {most:,}.")
+    if not LEAST_AFTER_S <= field("after_s", LEAST_AFTER_S) <= operations.MAX_WAIT_S:
+        raise Refusal(400, f"`after_s` must be at least {LEAST_AFTER_S:g} and at most {operations.MAX_WAIT_S:,}.")
+    if not 0 <= field("lose_at_most", 0) <= operations.MAX_LOSS:
+        raise Refusal(400, f"`lose_at_most` must be from 0 to {operations.MAX_LOSS:,}.")
     if not 0 <= (field("expect_epoch", None) or 0) < 1 << 31:
         raise Refusal(400, "`expect_epoch` must be an epoch, as the status shows it.")
     if (kind := field("kind", None)) is not None and kind not in config.kinds and not is_row((kind, "")):
@@ -90,6 +95,8 @@ for _type, _summary in (
     (operations.Switch, "Move the writer as planned, losing nothing."),
     (operations.Rehearse, "Do all of a switch but the fence."),
     (operations.Failover, "Move the writer in an emergency, and report what may be lost."),
+    (operations.Arm, "Decide now to fail over once, should the writer be lost."),
+    (operations.Disarm, "Take that decision back."),
     (operations.Rejoin, "Bring the old site back as the standby, then reconcile."),
     (operations.Reconcile, "Repair what can be repaired now."),
     (operations.Audit, "Compare all stores in both sites."),

@@ -57,7 +57,7 @@ class Operation(Struct):
 
 
 class Status(Struct):
-    """Null means unknown, except that `operation` is null when idle."""
+    """Null means unknown, except that `operation`, `armed` and `disarmed` are null when there is none."""
 
     epoch: int | None
     writer: str | None
@@ -73,6 +73,8 @@ class Status(Struct):
     advice: cases.Advice | None
     failing_kinds: list[str]
     unprotected_tables: list[str]
+    armed: cases.Armed | None
+    disarmed: cases.Disarmed | None
 
     @classmethod
     def of(cls, status: cases.Status, site: str) -> Self:

@@ -72,6 +72,8 @@ for _command in (
     orders.switch,
     orders.abort,
     orders.failover,
+    orders.arm,
+    orders.disarm,
     findings.report,
     orders.rejoin,
     orders.reconcile,

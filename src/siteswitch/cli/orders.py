@@ -8,7 +8,8 @@ import click
 from siteswitch.cli import follow, wording
 from siteswitch.cli.outcome import Failure, Json, need_terminal, note
 from siteswitch.cli.session import Session, complete_site, examples, with_session
-from siteswitch.protocol.operations import MAX_WAIT_S
+from siteswitch.protocol.arming import LEAST_AFTER_S
+from siteswitch.protocol.operations import MAX_LOSS, MAX_WAIT_S
 
 _RESULT_FIELDS = ("operation", "epoch", "writer", "write_pause_seconds", "complete", "stores_verified")
 _SECONDS = click.FloatRange(0, MAX_WAIT_S, min_open=True)
@@ -46,6 +47,10 @@ def give(session: Session, type_: str, order: Json, confirm: str | None = None) 
         if "to" in order:
             target = session.site("--to", order["to"])
             session.controllers.prefer(target)
+        elif type_ == "disarm":  # The standby can hold it back even while the writer takes no records.
+            status = session.controllers.status(brief=True)
+            if status["writer"] and (standby := session.config.peer_of(status["writer"])) in status["places_answering"]:
+                session.controllers.prefer(standby)
         else:
             session.at_writer()
         if confirm and not session.yes and not order["dry_run"]:
@@ -150,6 +155,39 @@ def failover(session: Session, **order: Any) -> None:
         raise click.BadParameter(f"The places are {', '.join(session.config.places)}.", param_hint="--confirm-down")
     order = {name: value for name, value in order.items() if value or not name.startswith(("accept_", "no_"))}
     give(session, "failover", order, confirm=order["to"])
+
+
+@click.command(epilog=examples("arm --to west", "arm --to west --after-s 10 --lose-at-most 100"))
+@_to
+@click.option(
+    "--after-s",
+    type=click.FloatRange(LEAST_AFTER_S, MAX_WAIT_S),
+    default=LEAST_AFTER_S,
+    metavar="S",
+    help="How long SITE and the witness must have heard nothing safe from the writer. [default and least: 3]",
+)
+@click.option(
+    "--lose-at-most",
+    type=click.IntRange(0, MAX_LOSS),
+    default=0,
+    metavar="N",
+    help="Decline if more writes that may have been acknowledged would be lost. [default: 0]",
+)
+@click.option("--accept-unprotected", is_flag=True, help="Consent to leaving today's unprotected tables behind.")
+@_dry_run
+@why_option
+@with_session
+def arm(session: Session, **order: Any) -> None:
+    """Decide now to fail over once, should the writer be lost."""
+    give(session, "arm", order)
+
+
+@click.command(epilog=examples("disarm --why 'network work tonight'"))
+@why_option
+@with_session
+def disarm(session: Session, **order: Any) -> None:
+    """Take back the decision that `arm` made."""
+    give(session, "disarm", order)
 
 
 @click.command(epilog=examples("rejoin --site east"))

@@ -12,6 +12,13 @@ from siteswitch.protocol.operations import REPAIR
 
 _PROBLEMS_SHOWN = _CELLS_SHOWN = 5
 _STALLED_S = 5
+_DISARMED_SINCE = {
+    "fired": "it fired",
+    "declined": "it declined",
+    "moved": "the writer moved",
+    "seats": "a place was replaced",
+    "upgrade": "an upgrade began",
+}
 
 
 def count(value: int | None) -> str:
@@ -90,6 +97,8 @@ def order(operation: Json) -> str:
         words += map(escaping.name, given["names"])
     if "to" in given:
         words += ["to", given["to"]]
+    if "after_s" in given:
+        words.append(_terms(given))
     if "site" in given:
         words.append(given["site"])
     if "keep" in given:
@@ -141,6 +150,7 @@ def status(status: Json) -> str:
         ("Open findings", count(status["open_findings"])),
         ("Conflicts", count(status["conflicts"])),
         ("Operation", doing),
+        *_arming(status),
         ("Places answering", f"{', '.join(status['places_answering']) or 'none'} (seen from {status['seen_from']})"),
     ]
     stores = [("SITE", "STATE", "STORE", "KEYS BEHIND", "TIME BEHIND")]
@@ -152,6 +162,18 @@ def status(status: Json) -> str:
     notes = "\n".join(line for name, site in status["sites"].items() for line in _readiness(name, site))
     advice = status.get("advice") and f"{status['advice']['why']}\n  Next: siteswitch {status['advice']['command']}"
     return "\n\n".join(filter(None, [table(summary), table(stores), _cells(status["sites"]), notes, advice]))
+
+
+def _terms(armed: Json) -> str:
+    return f"after {armed['after_s']:g} s, losing at most {_plural(armed['lose_at_most'], 'write')}"
+
+
+def _arming(status: Json) -> Iterator[tuple[str, str]]:
+    if armed := status.get("armed"):
+        yield "Armed failover", f"to {armed['to']} {_terms(armed)}, by {armed['who']}"
+    elif disarmed := status.get("disarmed"):
+        see = f" (see {disarmed['operation']} in `history`)" if disarmed["operation"] else ""
+        yield "Armed failover", f"DISARMED, since {_DISARMED_SINCE[disarmed['cause']]}{see}"
 
 
 def _cells(sites: Json) -> str:

@@ -13,8 +13,9 @@ from siteswitch.controller.duties import Duties
 from siteswitch.controller.lagging import lagging
 from siteswitch.controller.orphans import Orphans
 from siteswitch.controller.roll import Roll
+from siteswitch.controller.trigger import Trigger
 from siteswitch.network.calls import NotDelivered, Unreachable
-from siteswitch.operations import conflicts
+from siteswitch.operations import arming, conflicts
 from siteswitch.operations.colleagues import CHANGES, Colleagues
 from siteswitch.operations.early_repair import repair_early
 from siteswitch.operations.run import Ended, Run, notable, site_running
@@ -67,6 +68,7 @@ class Controller:
             self._observer.start()
             self._colleagues.start()
             Duties(site, self._colleagues, self._observer.jobs).start()
+            Trigger(site, self._name, self._colleagues, self._survey, self._launch).start()
             site.tasks.spawn(repeat("releasing stranded writes", self._release_if_leading, 2))
             site.tasks.spawn(repeat("verifying the stores", self._verify_if_leading, 0.3))
             site.tasks.spawn(repeat("remembering the guards", self._roll.remember, 1))
@@ -122,8 +124,10 @@ class Controller:
             return run.operation
 
     async def _home_of(self, order: AnyOrder) -> str:
-        if isinstance(order, operations.Switch | operations.Rehearse | operations.Failover):
+        if isinstance(order, operations.Switch | operations.Rehearse | operations.Failover | operations.Arm):
             return order.to
+        if isinstance(order, operations.Disarm):  # Either site may be the one that is lost.
+            return self.site
         # A site that is just back still takes itself for the writer, and these are the orders that it then gets.
         after_failover = isinstance(order, operations.Rejoin | operations.Reconcile)
         await (self._site.journal.survey() if after_failover else self._site.journal.refresh_nearest())
@@ -265,6 +269,7 @@ class Controller:
                 async with asyncio.timeout(0.2):
                     latest = await self.watch(status.operation.id, 0, 0)
                     status.operation = latest if latest and latest.outcome is None else None
+        status.armed, status.disarmed = await arming.standing(self._site)
         if not (self._is_confirmed_writer() or await self._colleagues.has_peers_records()):
             status.open_findings = status.conflicts = None
         with contextlib.suppress(Unreachable):

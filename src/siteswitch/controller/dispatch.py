@@ -3,9 +3,10 @@
 import asyncio
 import contextlib
 import logging
+from functools import partial
 
 from siteswitch.controller import hooks
-from siteswitch.operations import conflicts, lost_target, turns
+from siteswitch.operations import arming, conflicts, lost_target, turns
 from siteswitch.operations.abort import abort
 from siteswitch.operations.audit import audit
 from siteswitch.operations.backups import lost_journal
@@ -38,7 +39,11 @@ async def perform(run: Run, observer: Observer, repairing: asyncio.Lock) -> Ende
             case operations.Rehearse():
                 return await rehearse(run, order, observer, hooks.fire)
             case operations.Failover():
-                return await failover(run, order, observer)
+                return await failover(run, order, observer, partial(hooks.before, run))
+            case operations.Arm():
+                return await arming.arm(run, order, observer)
+            case operations.Disarm():
+                return await arming.disarm(run, order)
             case operations.Abort():
                 return await abort(run)
             case operations.Audit():

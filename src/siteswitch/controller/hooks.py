@@ -20,6 +20,7 @@ from siteswitch.config.secrets import environment_without
 from siteswitch.operations.failover import left_for_hooks_s
 from siteswitch.operations.run import Ended, Run
 from siteswitch.protocol import operations
+from siteswitch.protocol.arming import HOOKS_S
 from siteswitch.protocol.operations import HookResult, Moment
 from siteswitch.runtime import clock
 
@@ -28,8 +29,6 @@ _PIPE_BYTES = 1 << 20
 _WATCHDOG = '[ "$(timeout "$1" head -n 1)" ] || kill -s KILL -- "-$2" 2>/dev/null'
 _WATCHDOG_SLACK_S = 1.0
 _Emergency = operations.Failover | operations.Abort
-_EMERGENCY_S = 60.0
-"""How long all its `before` hooks together may hold it up."""
 _MEND = "Mend the hook, then run the same command again."
 _UNWELL = "Look at the application at the site that now writes."
 _HEALTH_TRY_S, _HEALTH_AGAIN_S = 5.0, 0.25
@@ -40,8 +39,8 @@ async def around(run: Run, perform: Callable[[Run], Awaitable[Ended]]) -> Ended:
     # A way back lies between the hooks of the switch that it undoes, and writes are down until it ends.
     if order.dry_run or run.operation.part_of:
         return await perform(run)
-    if not run.operation.begun:
-        await fire(run, ("before",), limit_s=_EMERGENCY_S if isinstance(order, _Emergency) else math.inf)
+    if not (run.operation.begun or run.operation.armed_by):
+        await before(run)
     failures = _failures(run, ("before",))
     # Nothing that is broken may stand in the way of an emergency.
     if failures and not run.operation.begun and not isinstance(order, _Emergency):
@@ -49,8 +48,11 @@ async def around(run: Run, perform: Callable[[Run], Awaitable[Ended]]) -> Ended:
         failures = []
     else:
         ending = await perform(run)
+        failures = _failures(run, ("before",))
     run.close_step()
     ending = await run.stand_by(ending)
+    if run.operation.armed_by and not run.operation.has_step(operations.CONSENTED):
+        return ending  # A hook may move the traffic or stop the old site, which is to resume.
     rehearsed = isinstance(order, operations.Rehearse)
     moments: tuple[Moment, ...] = ("after", "abort") if ending.outcome == "aborted" or rehearsed else ("after",)
     await fire(run, moments, ending, left_for_hooks_s(run) if isinstance(order, operations.Failover) else math.inf)
@@ -61,6 +63,10 @@ async def around(run: Run, perform: Callable[[Run], Awaitable[Ended]]) -> Ended:
     if ending.outcome == "done" and any(one.name in checks and not one.succeeded for one in run.operation.hooks):
         ending = Ended("needs_attention", ending.happened, f"{_UNWELL} {ending.next_step}".strip())
     return Ended(ending.outcome, " ".join([ending.happened, *failures]), ending.next_step)
+
+
+async def before(run: Run) -> None:
+    await fire(run, ("before",), limit_s=HOOKS_S if isinstance(run.operation.order, _Emergency) else math.inf)
 
 
 async def fire(run: Run, moments: tuple[Moment, ...], ending: Ended | None = None, limit_s: float = math.inf) -> bool:

@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable, Mapping
 from functools import partial
 
 from siteswitch.operations import trial
+from siteswitch.operations.armed_failover import Firing
 from siteswitch.operations.backups import accept_old_databases, lost_journal, start_over_without_journal
 from siteswitch.operations.moves import OPEN_S, await_scribe, expect_epoch, follow, start_over_if_unbegun
 from siteswitch.operations.report import Reporting, await_report
@@ -18,6 +19,7 @@ from siteswitch.protocol.journal import State
 from siteswitch.protocol.messages.keepers import Peek, Tip
 from siteswitch.protocol.messages.moves import Inquire, Progress, Seize
 from siteswitch.protocol.messages.scribes import Reported
+from siteswitch.protocol.steps import armed
 from siteswitch.protocol.steps.failover import TABLE, Seen, Step
 from siteswitch.protocol.tips import remembering
 from siteswitch.protocol.versions import ORIGIN
@@ -41,14 +43,24 @@ _WAITING_S = 10.0
 _REPORT = "report"
 
 
-async def failover(run: Run, order: operations.Failover, observer: Observer) -> Ended:
-    """It answers within five minutes of the order, its hooks included, whatever hangs."""
+async def failover(
+    run: Run, order: operations.Failover, observer: Observer, before: Callable[[], Awaitable[object]]
+) -> Ended:
+    """It answers within five minutes of the order, its hooks included, whatever hangs. An armed one runs the hooks
+    that come `before` it itself."""
     left_s = _DEADLINE_S - _reserved_for_hooks_s(run) - run.refresh().seconds
     reporting = Reporting(run.site, run.operation.id, partial(_show_progress, run))
     written = run.site.tasks.spawn(reporting.run())
+
+    async def report() -> Ended:
+        return await trial.after_failover(run, observer.survey, _report(run, reporting, written))
+
     try:
         async with asyncio.timeout(max(left_s, _LEAST_S)) as deadline:
-            failing = _FailingOver(run, order, observer, partial(_report, run, reporting, written))
+            if run.operation.armed_by:
+                firing = Firing(run, observer.survey, before, report)
+                return await run.carry_out(armed.TABLE, firing.actions, firing.observe)
+            failing = _FailingOver(run, order, observer, report)
             return await run.carry_out(TABLE, failing.actions, failing.observe)
     except TimeoutError:
         if not deadline.expired():
@@ -92,7 +104,7 @@ class _FailingOver:
             Step.ASK_THE_SCRIBES: self._ask_the_scribes,
             Step.CHECK_AGAIN: partial(_check_failover, run, order),
             Step.FIND_THE_OUTCOME: lambda: _failure(run, self._progress),
-            Step.REPORT: lambda: trial.after_failover(run, observer.survey, report()),
+            Step.REPORT: report,
         }
 
     def observe(self) -> Seen:

@@ -6,6 +6,7 @@ from typing import Literal
 
 from msgspec import Struct, field
 
+from siteswitch.protocol.arming import Cause
 from siteswitch.protocol.journal import Store
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.operations import Operation
@@ -136,6 +137,24 @@ class Advice(Struct):
     why: str
 
 
+class Armed(Struct):
+    to: str
+    after_s: float
+    lose_at_most: int
+    leaves_behind: tuple[str, ...]
+    who: str
+    operation: str
+
+
+class Disarmed(Struct):
+    """An arming has ended by itself. This stays until the next `arm` or `disarm`."""
+
+    cause: Cause
+    operation: str | None
+    """The failover that it fired."""
+    reason: str
+
+
 class Status(Struct):
     epoch: int | None
     writer: str | None
@@ -153,6 +172,8 @@ class Status(Struct):
     advice: Advice | None = None
     failing_kinds: list[str] = field(default_factory=list)
     """Those of which the writer takes no put at all."""
+    armed: Armed | None = None
+    disarmed: Disarmed | None = None
 
 
 class LaggingWrite(Struct, gc=False):

@@ -5,12 +5,14 @@ from typing import Generic, Literal, TypeVar
 
 from msgspec import UNSET, Struct, UnsetType, field
 
+from siteswitch.protocol.arming import LEAST_AFTER_S
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.versions import Version, pack
 
 Outcome = Literal["done", "refused", "aborted", "needs_attention", "unknown"]
 MAX_WAIT_S = 86_400
 """The longest time that an order may allow for anything."""
+MAX_LOSS = 10**12
 NOT_UPGRADED = "The site's auditors have yet to upgrade its database."
 """The reason of a refusal begins with this if the order was not taken, and only needs to be given again later."""
 
@@ -50,6 +52,18 @@ class Failover(Order, frozen=True):
     """Every finding stays open until a `reconcile` or a `rejoin`."""
 
 
+class Arm(Order, frozen=True):
+    to: str
+    after_s: float = LEAST_AFTER_S
+    lose_at_most: int = 0
+    """Writes that may have been acknowledged."""
+    accept_unprotected: bool = False
+
+
+class Disarm(Order, frozen=True):
+    pass
+
+
 class Rejoin(Order, frozen=True):
     site: str
 
@@ -87,9 +101,10 @@ class Adopt(Order, frozen=True):
     names: tuple[str, ...] = ()
 
 
-AnyOrder = Switch | Rehearse | Failover | Rejoin | Reconcile | Resolve | Audit | Abort | Adopt
+AnyOrder = Switch | Rehearse | Failover | Arm | Disarm | Rejoin | Reconcile | Resolve | Audit | Abort | Adopt
 CHECK, DRAIN, FENCE, DRAIN_THE_REST, OPEN = "check", "drain", "fence", "drain the rest", "open the new epoch"
 HOLD = "hold requests"
+COUNT, CONSENTED = "count the loss", "go ahead within the consent"
 """The steps that another process acts on."""
 TURN, STOP_JOBS = "wait for an earlier operation", "stop the jobs"
 PRELUDE = CHECK, TURN, STOP_JOBS
@@ -206,6 +221,8 @@ class Operation(Struct):
     """The site that a `reconcile` did not give up, because it answered."""
     comes_after = _Note("comes after", str)
     """The ids of the switches that a switch waits for, as a JSON array."""
+    armed_by = _Note("armed by", str)
+    """For a failover that no operator has ordered, the `arm` that has."""
     repairs_at_once = _Note("repair", bool)
     """A failover that a release up to 0.5.0 made does not, nor does one whose record was lost."""
 

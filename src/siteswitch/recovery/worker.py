@@ -11,7 +11,8 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from siteswitch.guard.errors import WrongSite
-from siteswitch.protocol.messages.recovery import Promote, Repair, Report, Share, Tally, Task, Vouch, Work
+from siteswitch.protocol.messages.recovery import Forecast, Promote, Repair, Report, Share, Tally, Task, Vouch, Work
+from siteswitch.recovery.forecast import forecast
 from siteswitch.recovery.promote import promote
 from siteswitch.recovery.repair.cell import repair_share
 from siteswitch.recovery.report.cell import report_share, vouch
@@ -61,6 +62,8 @@ class CellWorker:
     async def _do(self, call: Work, tally: Tally) -> None:
         try:
             match call.task:
+                case Forecast():
+                    await forecast(self._site, call.share, call.task, tally)
                 case Promote():
                     await promote(self._site, call.attempt, call.share, call.task, tally)
                 case Report():

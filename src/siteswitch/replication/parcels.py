@@ -115,6 +115,16 @@ async def restore(
     return restored
 
 
+async def at_hand(site: Site, cell: Cell, state: State, puts: Sequence[Intent]) -> tuple[set[Version], set[Version]]:
+    """Once that state's epoch is promised: the puts whose parcels open, and the others that may have been safe."""
+    found, unsure = set[Version](), set[Version]()
+    for run in runs_of(puts, lambda put: _ROW_BYTES + body_size(put), _RUN_BYTES):
+        opened, missing = await _unpack(site, cell, state, run, promised=state.epoch)
+        found.update(opened)
+        unsure.update(missing)
+    return found, unsure
+
+
 async def carried_bodies(site: Site, cell: Cell, puts: list[Intent]) -> list[Payload | None]:
     """The body of each whose parcel a keeper still has."""
     found = await _unpack_bodies(site, cell, puts)

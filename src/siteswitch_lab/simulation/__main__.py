@@ -6,7 +6,7 @@ import click
 from siteswitch_lab.plan import WAYS, Way
 from siteswitch_lab.simulation.layout import ALL, MIXED
 from siteswitch_lab.simulation.paths import declared
-from siteswitch_lab.simulation.run import run_bursts, run_seeds
+from siteswitch_lab.simulation.run import run_armed, run_bursts, run_seeds
 
 _CARRY = {"none": 0, "some": MIXED, "all": ALL}
 
@@ -26,6 +26,7 @@ def _seeds(text: str) -> range:
 @click.option("--replication", type=click.Choice(list(WAYS)), default="stores", help="As in the lab.")
 @click.option("--repair", is_flag=True, help="Repair at once in every seed, not only in half of those from 200 on.")
 @click.option("--bursts", is_flag=True, help="In place of the storm, end bursts of resends with disasters.")
+@click.option("--armed", is_flag=True, help="In place of the storm, keep a failover armed and lose the writer.")
 def main(
     seeds: range,
     jobs: int,
@@ -35,6 +36,7 @@ def main(
     carry: str,
     repair: bool,
     bursts: bool,
+    armed: bool,
     replication: Way,
 ) -> None:
     """Run the harness under simulated faults, and exit 1 if a promise was broken."""
@@ -44,6 +46,8 @@ def main(
     jobs = 1 if trace else jobs
     if bursts:
         outcomes = run_bursts(seeds, jobs, trace, _CARRY[carry], replication)
+    elif armed:
+        outcomes = run_armed(seeds, jobs, trace, _CARRY[carry])
     else:
         outcomes = run_seeds(seeds, jobs, trace, lose_data, _CARRY[carry], repair, replication)
     for outcome in outcomes:

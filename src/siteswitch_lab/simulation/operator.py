@@ -104,9 +104,12 @@ class Operator:
                 await self._look()
             await dice.choices(list(actions), list(actions.values()))[0]()
 
-    async def order(self, order: AnyOrder, patience_seconds: float = _PATIENCE_SECONDS) -> Operation | None:
-        """Like the command line, it tries any controller, and repeats itself under one id."""
-        world, id_ = self.world, f"op{next(self._ids)}"
+    async def order(
+        self, order: AnyOrder, patience_seconds: float = _PATIENCE_SECONDS, following: str = ""
+    ) -> Operation | None:
+        """Like the command line, it tries any controller, and repeats itself under one id. An operation that has begun
+        by itself it is only `following`."""
+        world, id_ = self.world, following or f"op{next(self._ids)}"
         if isinstance(order, operations.Failover) and not self.repairs_at_once:
             order = replace(order, no_repair=True)
         self.commands.append(command := Command(id_, order, world.loop.now))
@@ -117,8 +120,8 @@ class Operator:
             name = self._choose_controller(getattr(order, "to", self.writer))
             with contextlib.suppress(Gone, *FAULTS):
                 if desk := world.services.get(name):
-                    if seen:
-                        work = desk.watch(id_, seen.revision, 1)
+                    if seen or following:
+                        work = desk.watch(id_, seen.revision if seen else 0, 1)
                     else:
                         work = desk.start(id_, order, "operator", only_copy=not next(sent))
                     seen = await world.ask(name, work, 4)

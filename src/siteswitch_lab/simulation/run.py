@@ -20,7 +20,7 @@ from siteswitch.protocol.operations import Rejoin
 from siteswitch.protocol.versions import ORIGIN
 from siteswitch.runtime import clock
 from siteswitch_lab.plan import Way
-from siteswitch_lab.simulation import bursts, paths
+from siteswitch_lab.simulation import armed, bursts, paths
 from siteswitch_lab.simulation.application import run_application
 from siteswitch_lab.simulation.clients import Clients
 from siteswitch_lab.simulation.custody import Custody
@@ -115,6 +115,17 @@ def run_bursts(
 
 def _run_bursts(verbosity: int, carry_bytes: int, replication: Way, seed: int) -> Outcome:
     return _run(replace(bursts.draw_layout(seed, carry_bytes), replication=replication), bursts.storm, verbosity, seed)
+
+
+def run_armed(seeds: Iterable[int], jobs: int = 1, verbosity: int = 0, carry_bytes: int = 0) -> Iterator[Outcome]:
+    """As `run_seeds`, with the storm of `armed.py`."""
+    with multiprocessing.get_context("fork").Pool(jobs, maxtasksperchild=1) as pool:
+        yield from pool.imap(partial(_run_armed, verbosity, carry_bytes), seeds)
+
+
+def _run_armed(verbosity: int, carry_bytes: int, seed: int) -> Outcome:
+    layout = replace(Layout.draw(random.Random(f"{seed} layout")), witness=True, carry_bytes=carry_bytes)
+    return _run(layout, armed.storm, verbosity, seed)
 
 
 def run_script(script: Script, layout: Layout, verbosity: int = 1) -> Outcome:

@@ -5,6 +5,7 @@ from typing import Literal, Self
 
 from msgspec import Struct
 
+from siteswitch.protocol.arming import Arming
 from siteswitch.protocol.journal import Entry, Hold, Intent, Store
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.recovery import Share
@@ -62,6 +63,9 @@ class Seize(Call[Progress]):
     seen_step: str = ""
     begun: bool = False
     accept_backup: bool = False
+    arming: Arming | None = None
+    """If no operator has ordered it. It then waits at the `gate` for the `before` hooks."""
+    gate: Gate = "open"
 
 
 class Inquire(Call[Progress | None]):

@@ -39,6 +39,16 @@ class Promote(Struct, tag=True):
     """A safe entry. An earlier try's losses lie at or before it."""
 
 
+class Forecast(Struct, tag=True):
+    """Counts, in `Tally.total`, the writes that may have been acknowledged and that this failover would lose."""
+
+    state: State
+    """What it would open with."""
+    end: Version
+    holders: tuple[str, ...]
+    """The keepers whose chains end there."""
+
+
 class Report(Struct, tag=True):
     """It may be asked for while the cell is still being promoted, and then reads ahead."""
 
@@ -95,7 +105,7 @@ class Tally(Struct):
     """Why a repair has left some findings open."""
 
 
-Task = Promote | Report | Vouch | Repair
+Task = Forecast | Promote | Report | Vouch | Repair
 
 
 class Work(Call[Tally]):

@@ -10,7 +10,7 @@ from functools import partial
 from typing import TypeVar
 
 from siteswitch.protocol.cases import Finding
-from siteswitch.protocol.journal import PendingFailover, Store
+from siteswitch.protocol.journal import PendingFailover, State, Store
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.messages.recovery import Report, Share, Tally, Vouch
 from siteswitch.protocol.transactions import table_of
@@ -121,11 +121,17 @@ async def _check_tables(site: Site, operation: str) -> str:
             for key, (version, problem) in (await tables.unplaced()).items()
         ]
     )
+    return await doubt_of_tables(site, site.journal.state)
+
+
+async def doubt_of_tables(site: Site, state: State) -> str:
+    if not (tables := site.stores.tables()):
+        return ""
     unfinished, adopt = (await tables.standing()).unfinished, site.config.adopt
     if not unfinished and (adopt.tables or await tables.installed()):
         forgotten = sorted((await tables.layout()).forgotten(adopt.patterns))
         unfinished = f"`adopt` was never run for {', '.join(forgotten)}" if forgotten else ""
     doubts = [f"{site.name} may lack older data, since {unfinished}"] if unfinished else []
-    if changed := sorted(map(table_of, site.journal.state.adoptions.changed.keys() | await tables.changed())):
+    if changed := sorted(map(table_of, state.adoptions.changed.keys() | await tables.changed())):
         doubts.append(f"any row of {', '.join(changed)} may differ, since it has changed and `adopt` was not run again")
     return "; ".join(doubts)

@@ -1,0 +1,108 @@
+"""The steps in which an armed failover differs from an operator's. It has one try, and never passes an operator's word.
+
+Whatever goes wrong before its opening, it only stops. Promises move nothing, so the old site resumes by a takeover.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+
+from siteswitch.operations.arming import is_held_back, other_release
+from siteswitch.operations.moves import OPEN_S, await_scribe, follow
+from siteswitch.operations.run import Ended, Run
+from siteswitch.operations.status.survey import Survey
+from siteswitch.protocol import operations, readiness
+from siteswitch.protocol.arming import Arming, obstacle
+from siteswitch.protocol.messages.moves import Gate, Inquire, Progress, Seize
+from siteswitch.protocol.steps.armed import Seen, Step
+from siteswitch.runtime import clock
+
+_READY_S = 5.0
+"""The loss of the other site can make one of this site's checks slow."""
+_ENDING_S, _ASK_S, _AGAIN_S = 6.0, 1.5, 0.1
+_NEXT = "It is disarmed. The old site resumes by itself if it can. If it is lost, run `failover --to {} --dry-run`."
+
+
+class Firing:
+    def __init__(
+        self, run: Run, survey: Survey, before: Callable[[], Awaitable[object]], report: Callable[[], Awaitable[Ended]]
+    ) -> None:
+        """`before` runs the hooks."""
+        self._run, self._site, self._survey, self._before = run, run.site, survey, before
+        self._arming = Arming()
+        self._progress: Progress | None = None
+        hooks = run.site.config.hooks.values()
+        hooked = any("before" in hook.when and "failover" in hook.operations for hook in hooks)
+        self._gate: Gate = "wait" if hooked else "open"
+        self.actions: dict[Step, Callable[[], Awaitable[Ended | None]]] = {
+            Step.CHECK: self._check,
+            Step.HAND_OVER: self._hand_over,
+            Step.CALL_OFF: self._call_off,
+            Step.REPORT: report,
+        }
+
+    def observe(self) -> Seen:
+        return Seen(self._run.resumed, self._progress)
+
+    def _declined(self, why: str) -> Ended:
+        return Ended("refused", f"The armed failover declined: {why.rstrip('.')}.", _NEXT.format(self._site.name))
+
+    async def _check(self) -> Ended | None:
+        run, site, state = self._run, self._site, self._site.journal.state
+        run.step(operations.CHECK)
+        self._arming = arming = state.arming
+        if not arming.is_armed or arming.operation != run.operation.armed_by or await is_held_back(site, arming):
+            return self._declined("it had just been disarmed")
+        if why := obstacle(state, site.name):
+            return self._declined(why)
+        if release := other_release(self._survey, arming.release):
+            return self._declined(f"an upgrade to release {release} has begun")
+        if tables := sorted(set(self._survey.unprotected_tables()).difference(arming.leaves_behind)):
+            return self._declined(f"it would leave behind all that was written to {', '.join(tables)}")
+        deadline = clock.now() + _READY_S
+        while problems := (await self._survey.verdict(site.name)).problems:
+            if clock.now() > deadline:
+                return self._declined(f"{site.name} is not ready. {readiness.summary(problems)}")
+            await asyncio.sleep(_AGAIN_S)
+        run.operation.repairs_at_once, run.operation.checked_after = True, state.operation
+        await run.save()
+        return None
+
+    async def _hand_over(self) -> None:
+        run = self._run
+
+        def seize(seen_step: str, begun: bool) -> Seize:
+            return Seize(run.operation.id, (), None, seen_step, begun, arming=self._arming, gate=self._gate)
+
+        async def at_gate() -> None:
+            if self._gate == "wait":
+                await run.save()  # Whoever takes it over must know that the `after` hooks are owed.
+                await self._before()
+                self._gate = "open"
+
+        try:
+            self._progress = await follow(run, seize, OPEN_S, at_gate)
+        except Ended as ending:
+            raise self._declined(ending.happened) if ending.outcome == "refused" else ending from None
+        if self._progress and self._progress.outcome == "done":
+            run.operation.writes_open_seconds = run.refresh().seconds
+
+    async def _call_off(self) -> Ended | None:
+        """None if it is too late for that, and this site writes."""
+        run, site, id_ = self._run, self._site, self._run.operation.id
+        if self._progress and self._progress.outcome == "refused":
+            return self._declined(self._progress.reason)
+        scribes, deadline = list(site.config.places[site.name].scribes), clock.now() + _ENDING_S
+        while True:
+            told = await site.journal.ask(Inquire(id_, cancel=True), _ASK_S, nodes=scribes)
+            await site.journal.survey()
+            has_opened = site.journal.state.operation == id_
+            if has_opened or all(one and one.outcome for one in told.values()) or clock.now() > deadline:
+                break
+            await asyncio.sleep(_AGAIN_S)
+        if has_opened and (state := await await_scribe(site, OPEN_S)) and state.operation == id_:
+            if not run.operation.has_step(operations.CONSENTED):
+                run.step(operations.CONSENTED)
+            return None
+        # A silent keeper may hold its opening, so nobody can say that nothing has changed.
+        why = "The armed failover was broken off, and no epoch of its own is open."
+        return Ended("needs_attention", why, _NEXT.format(site.name))
