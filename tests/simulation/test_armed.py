@@ -135,9 +135,12 @@ async def fire(scene, fault):
         began = world.loop.now
         await until(lambda: world.state().writer == "west")
         assert world.loop.now - began > 2.8
+        await asyncio.sleep(0.2)  # Until its guards have heard, west sends writes on to east.
         await asyncio.gather(write(clients, PAGES[-1], "west"), write(clients, FILES[-1], "west"))
-        await write(clients, FILES[-1], "west", deleted=True)
         assert world.loop.now - began < 5
+        await write(clients, FILES[-1], "west", deleted=True)
+        # Readers that the witness still hears are granted leases until the opening, and a delete outlasts those.
+        assert world.loop.now - began < (8 if fault == "east sends and hears nothing" else 5)
         failover = await scene.fired()
         assert (failover.outcome, failover.complete, failover.who) == ("done", True, "operator")
         await scene.expect_disarmed("fired", FIRER)
@@ -365,7 +368,7 @@ async def return_in_time(scene):
             scene.at("Inquire", lambda: freeze.enter_context(scene.frozen(FIRER, "east-controller-0")))
             await until(lambda: scene.sentry.fired)
             await asyncio.sleep(0.1)
-        await asyncio.sleep(0.6)
+        await asyncio.sleep(1.2)
         await write(scene.clients)
         trigger.hears_a_writer = lambda _: False
     await scene.fired()

@@ -6,7 +6,7 @@ import math
 from collections.abc import Iterator
 
 from siteswitch.protocol.arming import Arming
-from siteswitch.protocol.operations import CONSENTED, Arm, Disarm, Failover, Operation, Rejoin, Switch
+from siteswitch.protocol.operations import CONSENTED, AnyOrder, Arm, Disarm, Failover, Operation, Rejoin, Switch
 from siteswitch_lab.simulation.application import run_application
 from siteswitch_lab.simulation.clients import Clients
 from siteswitch_lab.simulation.faults import Faults
@@ -119,7 +119,7 @@ async def _lose_the_writer(world: World, faults: Faults, operator: Operator) -> 
         await asyncio.sleep(2.5 + dice.random())
         if dice.random() < 0.3:
             faults.ambush(dice.choice(_MOMENTS))
-        rivals = [Disarm(), Failover(new), Switch(new, 5, 5), Arm(new)]
+        rivals: list[AnyOrder] = [Disarm(), Failover(new), Switch(new, 5, 5), Arm(new)]
         rival = asyncio.create_task(
             operator.order(dice.choice(rivals), 15) if dice.random() < 0.3 else asyncio.sleep(0)
         )
