@@ -368,7 +368,7 @@ async def return_in_time(scene):
             scene.at("Inquire", lambda: freeze.enter_context(scene.frozen(FIRER, "east-controller-0")))
             await until(lambda: scene.sentry.fired)
             await asyncio.sleep(0.1)
-        await asyncio.sleep(1.2)
+        await asyncio.sleep(3)
         await write(scene.clients)
         trigger.hears_a_writer = lambda _: False
     await scene.fired()

@@ -3,6 +3,7 @@
 import click
 
 from siteswitch_lab.bench.adopt import adopt
+from siteswitch_lab.bench.armed import armed
 from siteswitch_lab.bench.away import away
 from siteswitch_lab.bench.behind import behind, crowded_link
 from siteswitch_lab.bench.blobs import blobs
@@ -27,6 +28,7 @@ from siteswitch_lab.bench.steady import steady
 
 _ALL = [
     adopt,
+    armed,
     away,
     behind,
     blobs,

@@ -1,6 +1,7 @@
 """Every named drill."""
 
 from siteswitch_lab.drills import (
+    armed,
     deployments,
     emergencies,
     failures,
@@ -16,6 +17,7 @@ from siteswitch_lab.drills import (
     zombies,
 )
 from siteswitch_lab.drills.base import NO_FAILOVER, NO_MOVE, Drill
+from siteswitch_lab.judge.verdicts import PLANNED
 
 HA = {"size": "ha"}
 
@@ -29,6 +31,7 @@ DRILLS = (
     Drill("new-writer-lost", emergencies.new_writer_lost),
     Drill("interrupted-rejoin", emergencies.interrupted_rejoin),
     Drill("stranded-resends", emergencies.stranded_resends),
+    Drill("armed-failover", armed.armed_failover, (PLANNED,)),
     Drill("hung-database", planned.hung_database, NO_FAILOVER),
     Drill("hung-fence", planned.hung_fence, NO_FAILOVER),
     Drill("aborted-switches", planned.aborted_switches, NO_FAILOVER),

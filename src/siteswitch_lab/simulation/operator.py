@@ -117,7 +117,8 @@ class Operator:
         seen: Operation | None = None
         sent = itertools.count()
         while world.loop.now < command.start + patience_seconds and not (seen and seen.outcome):
-            name = self._choose_controller(getattr(order, "to", self.writer))
+            site = self.standby if isinstance(order, operations.Disarm) else self.writer
+            name = self._choose_controller(getattr(order, "to", site))
             with contextlib.suppress(Gone, *FAULTS):
                 if desk := world.services.get(name):
                     if seen or following:
