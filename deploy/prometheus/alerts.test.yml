@@ -91,6 +91,22 @@ tests:
         exp_samples:
           - { labels: '{alertname="SiteswitchNotRehearsed"}', value: 1 }
 
+  - name: an armed failover that declines pages at once, though only the standby knows, and a switch opens a ticket
+    interval: 1m
+    input_series:
+      - { series: 'siteswitch_disarmed{place="east", cause="declined"}', values: 0x20 }
+      - { series: 'siteswitch_disarmed{place="west", cause="declined"}', values: 0 0 1 1 0x16 }
+      - { series: 'siteswitch_disarmed{place="west", cause="moved"}', values: 0x4 1x15 }
+      - { series: siteswitch_places_answering, values: 3x20 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 1m, exp_samples: [] }
+      - expr: count by (alertname, cause, severity) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{ labels: '{alertname="SiteswitchArmedFailover", cause="declined", severity="page"}', value: 1 }]
+      - expr: count by (alertname, cause, severity) (ALERTS{alertstate="firing"})
+        eval_time: 17m
+        exp_samples: [{ labels: '{alertname="SiteswitchDisarmed", cause="moved", severity="ticket"}', value: 1 }]
+
   - name: a site whose rejoin has broken off opens a ticket
     interval: 1m
     input_series:

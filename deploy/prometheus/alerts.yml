@@ -10,6 +10,21 @@ groups:
           summary: No controller sees a site that accepts writes.
           action: Run `siteswitch status`. It names the scribe or the store that the writer lacks. If the writer is gone, follow "Emergency" in the runbook.
 
+      - alert: SiteswitchArmedFailover
+        expr: max by (cause) (siteswitch_disarmed{cause=~"fired|declined"}) == 1
+        labels: { severity: page }
+        annotations:
+          summary: "The armed failover has {{ $labels.cause }}, and is disarmed."
+          action: Run `siteswitch status` and `siteswitch history`, then follow "An armed failover" in the runbook. `arm` or `disarm` ends this alert.
+
+      - alert: SiteswitchDisarmed
+        expr: max by (cause) (siteswitch_disarmed{cause!~"fired|declined"}) == 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "No failover is armed any more ({{ $labels.cause }})."
+          action: Run `siteswitch arm` once the work has ended, or `siteswitch disarm` to leave it off.
+
       - alert: SiteswitchSiteNotReady
         expr: max by (site) (siteswitch_site_ready) == 0 unless on (site) siteswitch_site_state{state=~"fenced|rejoining"} == 1
         for: 2m

@@ -10,8 +10,8 @@ from playwright.sync_api import expect
 from siteswitch.cli import wording
 from siteswitch.operations.conflicts import Side, Sides
 from siteswitch.payload import Payload
-from siteswitch.protocol.cases import Advice, CellStatus, Finding
-from siteswitch.protocol.operations import Audit, Failover, Operation, Reconcile, Rejoin, Step, Switch
+from siteswitch.protocol.cases import Advice, Armed, CellStatus, Disarmed, Finding
+from siteswitch.protocol.operations import Arm, Audit, Disarm, Failover, Operation, Reconcile, Rejoin, Step, Switch
 from siteswitch.protocol.versions import pack
 from siteswitch.stores.base import StoreError
 
@@ -55,6 +55,28 @@ def test_a_switch_by_keyboard_needs_the_name_and_holds_to_the_epoch_shown(page, 
     expect(dialog).to_contain_text("By oncall")
     expect(dialog).to_contain_text("The script says done.")
     assert pair.east.orders() == [Switch(to="west", expect_epoch=3, why="power work")]
+
+
+def test_a_failover_is_armed_shown_and_disarmed(page, pair):
+    sign_in(page, pair)
+    page.get_by_role("button", name="Arm a failover to west").click()
+    dialog, card = page.get_by_role("dialog"), page.get_by_role("region", name="Armed failover")
+    dialog.get_by_label("may lose").fill("7")
+    dialog.get_by_role("button", name="Arm a failover").click()
+    expect(dialog).to_contain_text("The script says done.")
+    dialog.get_by_role("button", name="Close").click()
+    pair.east.now.armed = pair.west.now.armed = Armed("west", 3, 7, (), "oncall", "a1")
+    expect(card).to_contain_text("losing at most 7 writes", timeout=15_000)
+    assert b"to west after 3 s, losing at most 7 writes, by oncall" in pair.run("status")[1]
+    assert b"siteswitch_armed 1.0" in pair.call("/metrics")[2]
+    pair.east.now.armed, pair.east.now.disarmed = None, Disarmed("declined", "armed-1", "It would lose 9 writes.")
+    expect(card).to_contain_text("it declined. It would lose 9 writes.", timeout=15_000)
+    assert b"DISARMED, since it declined (see armed-1" in pair.run("status")[1]
+    assert b'siteswitch_disarmed{cause="declined"} 1.0' in pair.call("/metrics")[2]
+    card.get_by_role("button", name="Disarm").click()
+    dialog.get_by_role("button", name="Disarm").click()
+    expect(dialog).to_contain_text("The script says done.")
+    assert pair.east.orders() == [Arm("west", 3, 7), Disarm()]
 
 
 def test_giving_up_holds_to_the_epoch_shown(page, pair):

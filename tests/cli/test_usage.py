@@ -44,6 +44,8 @@ def test_a_file_saved_on_windows_reads_the_same(run, tmp_path):
         (["switch", "--to", "witness"], "east or west"),
         (["switch", "--to", "west", "--max-pause-s", "-1"], "--max-pause-s"),
         (["switch", "--to", "west", "--max-pause-s", "nan"], "--max-pause-s"),
+        (["arm", "--to", "west", "--after-s", "2.9"], "--after-s"),
+        (["arm", "--to", "west", "--lose-at-most", "-1"], "--lose-at-most"),
         (["failover", "--to", "west", "--confirm-down", "mars"], "witness"),
         (["status", "--via", "mars"], "--via"),
         (["status", "-c", "missing.toml"], "missing.toml"),

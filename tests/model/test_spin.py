@@ -11,6 +11,7 @@ MODELS = Path(__file__).parents[2] / "model"
 SOUND = [("epochs",), ("epochs", "WIPE"), ("epochs", "ALONE"), ("epochs", "SNAPSHOT"), ("leases",), ("takeover",)]
 SOUND += [("carried",), ("carried", "KEYED=0"), ("carried", "UPLOADS", "FAILOVERS=1")]
 SOUND += [("bars",), ("readers",)]
+SOUND += [("armed",)]
 SOUND += [("tables",), *(("tables", more, "TROUBLES=1") for more in ("DELETES", "SCHEMA", "INCOMPLETE"))]
 BROKEN = [
     ("tables", "COMMITS_BEFORE_IT_IS_SAFE"),
@@ -36,6 +37,15 @@ BROKEN = [
     ("readers", "LOANS_NOT_RECALLED"),
     ("readers", "LENT_AFTER_YIELDING"),
     ("readers", "ONE_KEEPER_ASKED"),
+    ("armed", "EVIDENCE_NOT_CHECKED_AGAIN"),
+    ("armed", "EVIDENCE_OF_ONE_PLACE"),
+    ("armed", "COUNTED_BEFORE_THE_SEAL"),
+    ("armed", "OPENED_BEFORE_THE_COUNT"),
+    ("armed", "ARMING_NOT_IN_THE_SEALED_STATE"),
+    ("armed", "HOOKS_BEFORE_THE_CONSENT"),
+    ("armed", "NO_CLAIM"),
+    ("armed", "NOTE_READ_BEFORE_THE_CLAIM"),
+    ("armed", "DISARM_LOOKS_BEFORE_ITS_NOTE"),
     ("bars", "BAR_IGNORED"),
     ("bars", "COMMIT_IGNORED"),
     ("bars", "UPHELD_FIRST"),

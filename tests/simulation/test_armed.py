@@ -370,7 +370,8 @@ async def return_in_time(scene):
             await asyncio.sleep(0.1)
         await asyncio.sleep(3)
         await write(scene.clients)
-        trigger.hears_a_writer = lambda _: False
+        await asyncio.sleep(0.3)
+        trigger.hears_a_writer = lambda _: False  # Or it would record the end of the arming first.
     await scene.fired()
 
 

@@ -21,7 +21,11 @@ def arm(trial: Trial, lose_at_most: int) -> None:
 def await_firing(trial: Trial, outcome: str) -> Step:
     """Records the failover as if it had been ordered when it fired, so that the checker holds it to the same."""
     site = trial.standby
-    if not trial.wait_until(lambda: bool((trial.status().get("disarmed") or {}).get("reason")), _FIRING_SECONDS):
+
+    def has_ended() -> bool:
+        return bool((trial.command("status", "--via", site).result.get("disarmed") or {}).get("reason"))
+
+    if not trial.wait_until(has_ended, _FIRING_SECONDS):
         trial.expect(False, "the armed failover fires, and ends")
         raise StuckError
     history = trial.command("history", "--via", site).result["operations"]

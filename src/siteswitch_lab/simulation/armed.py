@@ -16,8 +16,8 @@ from siteswitch_lab.simulation.world import World
 
 _STORM_SECONDS = 45.0
 _MOMENTS = ("Seize", "Promise", "Work", "Read", "FetchParcels", "rows.holds", "casebook.save")
-_CLOCKS = 0.95
-"""A keeper's may run that much faster than the true one."""
+_CLOCKS = 0.9
+"""A keeper's clock may run fast, and it counts from the heartbeat before the write."""
 
 
 class Sentry:
@@ -28,14 +28,20 @@ class Sentry:
         self.fired: dict[str, asyncio.Task[Operation | None]] = {}
         self._armings: dict[str, Arming] = {}
         """By the failover that each would fire."""
+        self._epochs: dict[str, int] = {}
         self._opened_at: dict[str, float] = {}
         """When each move's opening was first on a keeper's disk."""
+        self._sealed_at: dict[int, float] = {}
+        """When each epoch was first promised."""
         self._task = asyncio.create_task(self._watch())
 
     async def _watch(self) -> None:
         world = self._world
         while True:
+            for keeper in filter(None, map(world.services.get, world.disks)):
+                self._sealed_at.setdefault(keeper._facts.promised, world.loop.now)
             if state := world.state():
+                self._epochs.setdefault(state.operation, state.epoch)
                 self._opened_at.setdefault(state.operation, world.loop.now)
                 if state.arming.to:
                     self._armings[state.arming.failover] = state.arming
@@ -65,9 +71,12 @@ class Sentry:
             if done and ends_it and arm.end < other.start and other.end < opened_at and other is not fired:
                 yield f"opened after {other.id} had ended its arming"
         acknowledged = [a for a in self._clients.record.attempts if a.outcome == "acknowledged" and not a.resend]
+        # The keepers hear that a write is safe only after its writer has.
+        sealed_at = self._sealed_at.get(self._epochs.get(fired.id, 0), 0)
+        since, heard_by = sealed_at - _CLOCKS * arming.after_s, sealed_at - self._world.layout.round_trip_seconds
         for attempt in acknowledged:
-            if attempt.site != arming.to and opened_at - _CLOCKS * arming.after_s < attempt.start < opened_at:
-                yield f"opened {opened_at - attempt.start:.2f} s after the writer began a write that it acknowledged"
+            if attempt.site != arming.to and since < attempt.start and attempt.end < heard_by:
+                yield f"sealed {sealed_at - attempt.start:.2f} s after the writer began a write that it acknowledged"
                 break
         if not ((held := fired.inventory or fired.partial) and fired.operation):
             return

@@ -16,6 +16,7 @@ export function title({ type, order, dry_run }) {
     capital(type) + subject,
     type === "adopt" && Object.keys(order).filter((name) => order[name] === true).map((name) => ` --${name.replaceAll("_", "-")}`),
     order.names?.map((name) => [" ", keyName(name)]),
+    type === "arm" && `, after ${duration(order.after_s)}, losing at most ${count(order.lose_at_most)}`,
     order.give_up_on && `, giving up on ${order.give_up_on}`,
     order.keep && [" ", keyName(order.key), `, keeping ${order.keep}`],
     dry_run && " (dry run)",

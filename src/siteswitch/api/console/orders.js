@@ -23,6 +23,16 @@ const ORDERS = {
     about: `For emergencies. ${site} takes writes at once, without waiting for what it lacks. The report lists every such key. ` +
       "The figure below is kept up to date, and grows for as long as the other site takes writes.",
   }),
+  arm: (site) => ({
+    label: `Arm a failover to ${site}`, body: { to: site },
+    about: `It fires once, when ${site} and the witness have heard nothing safe from the writer for this long. ` +
+      "If it would lose more than you allow, it declines, and the writer may resume.",
+    numbers: [
+      { name: "after_s", label: "After how many seconds", least: 3 },
+      { name: "lose_at_most", label: "Acknowledged writes that it may lose", least: 0 },
+    ],
+  }),
+  disarm: () => ({ label: "Disarm", about: "No failover happens by itself any more." }),
   alone: (site) => ({
     type: "failover", label: `Go on alone in ${site}`, style: "danger", dryRun: true, body: { to: site },
     about: `${site} cannot reach a second place, so it takes no writes. It may go on alone only if the others are stopped.`,
@@ -55,6 +65,8 @@ function open(plan, site, silentPlaces) {
   const cost = h("div", { "aria-live": "polite" });
   const down = silentPlaces.map((place) => h("input", { type: "checkbox", value: place, onchange: () => runDry(false) }));
   const undelete = h("input", { type: "checkbox", onchange: () => runDry(false) });
+  const numbers = (plan.numbers ?? []).map((number) =>
+    ({ ...number, input: h("input", { type: "number", required: true, min: number.least, value: number.least }) }));
   let prediction = null;
   let stale = false;
 
@@ -67,7 +79,7 @@ function open(plan, site, silentPlaces) {
   function body() {
     const confirmed = down.filter((box) => box.checked).map((box) => box.value);
     return {
-      ...plan.body, why: why.value,
+      ...plan.body, why: why.value, ...Object.fromEntries(numbers.map(({ name, input }) => [name, input.valueAsNumber])),
       ...(confirmed.length && { confirm_down: confirmed }), ...(undelete.checked && { accept_missed_deletes: true }),
     };
   }
@@ -127,6 +139,7 @@ function open(plan, site, silentPlaces) {
     down.length > 1 && h("label", undelete, ` I accept that ${site} may serve keys that were deleted without it`));
   put(dialog, h("form", { onsubmit },
     h("h2", plan.label), h("p.quiet", plan.about), cost, lastResort,
+    numbers.map(({ label, input }) => field(label, input)),
     plan.dryRun && field(`Type ${site} to go ahead`, typed),
     field("Why (for the history)", why),
     h("div.actions", close("Cancel"), go)));

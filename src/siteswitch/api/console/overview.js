@@ -11,6 +11,10 @@ const SLOW_SECONDS = 5;
 const SHOWN = 3; // Of a site's problems, and of its warnings. Each of many shards may have its own.
 const WRITES = { down: "not taking writes", partial: "failing some writes" };
 
+const DISARMED = {
+  fired: "it fired", declined: "it declined", moved: "the writer moved", seats: "a place was replaced", upgrade: "an upgrade began",
+};
+
 const tile = (label, value, detail, tone = "") =>
   h(`div.card.tile.${tone}`, h("span.quiet", label), h("strong", value), h("span.quiet", detail));
 
@@ -49,7 +53,17 @@ function buttons(session, status, site) {
   // A switch needs the old writer. A failover strands writes, so it leads only when a switch could not mend them.
   const { tone } = aboutWrites(status);
   if (status.advice ? status.advice.action === "failover" : tone === "bad") return [orderButton("failover", site, silent, "primary"), orderButton("switch", site, [], "plain")];
-  return [orderButton("switch", site, [], status.sites[status.writer].state === "unreachable" ? "plain" : "primary"), orderButton("rehearse", site), orderButton("failover", site, silent)];
+  return [orderButton("switch", site, [], status.sites[status.writer].state === "unreachable" ? "plain" : "primary"), orderButton("rehearse", site), orderButton("failover", site, silent),
+    session.places.length > 2 && !status.armed && orderButton("arm", site)];
+}
+
+/** Nothing, unless a failover is armed or has been disarmed unasked. */
+function arming(session, { armed, disarmed }) {
+  const terms = armed && `after ${duration(armed.after_s)}, losing at most ${plural(armed.lose_at_most, "write")}`;
+  return (armed || disarmed) && [
+    h("h2", armed ? "A failover is armed" : "The failover is disarmed"),
+    armed ? h("p", `To ${armed.to}, ${terms}. Armed by ${armed.who}.`) : notice("warn", `That is because ${DISARMED[disarmed.cause]}. ${disarmed.reason}`),
+    session.mayAct && h("div.actions", orderButton("disarm"))];
 }
 
 function siteCard(session, site) {
@@ -69,7 +83,7 @@ function siteCard(session, site) {
     put(stores, Object.entries(lags).map(([store, lag]) => storeRow(site, store, lag)));
     const shown = status?.sites[site];
     redraw(cells, [shown?.cells, shown?.nodes, shown?.jobs], () => cellGrid(shown));
-    redraw(actions, [state, status?.advice, status?.writer, status?.places_answering, status && aboutWrites(status).title], () => buttons(session, status, site));
+    redraw(actions, [state, status?.advice, status?.armed, status?.writer, status?.places_answering, status && aboutWrites(status).title], () => buttons(session, status, site));
   }
   return { element, update };
 }
@@ -77,6 +91,7 @@ function siteCard(session, site) {
 export function overview(session) {
   const [summary, steps, abort] = [h("div.tiles"), h("div"), h("div.actions")];
   const advice = h("section.card.advice", { hidden: true, "aria-label": "What would help" });
+  const armed = h("section.card", { hidden: true, "aria-label": "Armed failover" });
   const running = h("section.card.running", { hidden: true, "aria-label": "Running operation" }, steps, abort);
   const sites = session.sites.map((site) => siteCard(session, site));
   function update(status) {
@@ -84,11 +99,13 @@ export function overview(session) {
     advice.hidden = !status?.advice;
     redraw(advice, status?.advice, () => status?.advice &&
       [h("h2", "What would help"), h("p", status.advice.why), h("code", `siteswitch ${status.advice.command}`)]);
+    armed.hidden = !(status?.armed || status?.disarmed);
+    redraw(armed, [status?.armed, status?.disarmed], () => status && arming(session, status));
     running.hidden = !status?.operation;
     put(steps, status?.operation && progress(status.operation));
     const abortable = session.mayAct && status?.operation?.type === "switch";
     redraw(abort, abortable, () => abortable && orderButton("abort"));
     for (const site of sites) site.update(status);
   }
-  return { element: [summary, advice, running, h("div.sites", sites.map((site) => site.element))], update, showsUnknown: true };
+  return { element: [summary, advice, armed, running, h("div.sites", sites.map((site) => site.element))], update, showsUnknown: true };
 }
