@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.arming import count_lost
 from siteswitch.protocol.early import may_apply
-from siteswitch.protocol.journal import Intent, Store
+from siteswitch.protocol.journal import Intent, State, Store
 from siteswitch.protocol.ledger import BrokenChain, Ledger
 from siteswitch.protocol.messages.keepers import Read
 from siteswitch.protocol.messages.recovery import Forecast, Share, Tally
@@ -32,7 +32,7 @@ _PAGE = 2_000
 async def forecast(site: Site, share: Share, task: Forecast, tally: Tally) -> None:
     cell, state = site.stores.cells[share.cell], task.state
     before = await watch.look(site, cell)
-    tally.doubt = _doubt(site, cell, task, before) or ("" if cell.index else await doubt_of_tables(site, state))
+    tally.doubt = _doubt(site, cell, task, before) or ("" if cell.index else await _doubt_of_tables(site, state))
     if tally.doubt:
         return
     marks = {store: trust.through or 0 for store, trust in before.items()}
@@ -60,6 +60,14 @@ def _doubt(site: Site, cell: Cell, task: Forecast, looks: dict[Store, Trust]) ->
         if not isinstance(trust.state, Verified) or trust.through < max(owed, site.journal.tip.start):
             return f"{name} may lack writes that the journal cannot name"
     return ""
+
+
+async def _doubt_of_tables(site: Site, state: State) -> str:
+    due, tables = state.adoptions.generation, site.stores.tables()
+    if tables and due and await tables.generation() < due:
+        return f"{site.name} has not followed the latest `adopt`"
+    flaw = await site.stores.flaw()
+    return f"at {site.name}, {flaw}" if flaw else await doubt_of_tables(site, state)
 
 
 async def _read(site: Site, share: Share, task: Forecast, since: Version) -> tuple[list[Intent], list[Intent]]:
