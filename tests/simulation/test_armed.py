@@ -484,6 +484,29 @@ def test_the_old_site_resumes_if_whatever_fires_it_dies(victim, moment):
     play(die, victim, moment)
 
 
+async def heal_in_the_hooks(scene, stops_east):
+    log = install(scene.world, stop=("before", 8, True, 0), tell=("after", 0, True, 0))
+    await scene.arm()
+    await asyncio.sleep(3)
+    with scene.faults.isolated("east"):
+        await until(lambda: log)
+    await asyncio.sleep(6)
+    await write(scene.clients)
+    await asyncio.sleep(1)
+    with scene.faults.stopped("east") if stops_east else contextlib.nullcontext():
+        failover = await scene.fired()
+    scene.world.config.hooks.clear()
+    expected = ("done", "west") if stops_east else ("needs_attention", "east")
+    assert (failover.outcome, log) == (expected[0], [("stop", "east"), ("tell", expected[1])])
+    if not stops_east:
+        await scene.expect_east_to_resume()
+
+
+@pytest.mark.parametrize("stops_east", [True, False])
+def test_one_site_writes_if_the_old_one_resumes_while_the_hooks_run(stops_east):
+    play(heal_in_the_hooks, stops_east)
+
+
 async def die_after_opening(scene):
     log = install(scene.world, tell=("after", 0, True, 0))
     await scene.arm()

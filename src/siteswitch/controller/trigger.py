@@ -83,7 +83,9 @@ class Trigger:
         elif self._colleagues.leads() and hears_a_writer(site):
             if await is_held_back(site, arming):
                 ended = Arming(arming.operation)
-            elif await site.stores.casebook.operation(arming.failover):
+            elif fired := await site.stores.casebook.operation(arming.failover):
+                if not fired.outcome and self._colleagues.runs(fired.controller, fired.id):
+                    return  # Its hooks may be about to stop the writer.
                 ended = arming.ended_by("declined")
             elif other_release(self._survey, arming.release):
                 ended = arming.ended_by("upgrade")

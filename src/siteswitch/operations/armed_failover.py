@@ -1,4 +1,4 @@
-"""The steps in which an armed failover differs from an operator's. It has one try, and never passes an operator's word.
+"""The steps in which an armed failover differs from an operator's. It never passes an operator's word.
 
 Whatever goes wrong before its opening, it only stops. Promises move nothing, so the old site resumes by a takeover.
 """

@@ -4,6 +4,7 @@ It also keeps the arming, which is part of the journal's state.
 """
 
 import asyncio
+from collections.abc import Awaitable, Callable
 from functools import partial
 
 from siteswitch.protocol import operations
@@ -15,6 +16,7 @@ from siteswitch.protocol.messages.recovery import Forecast, Share, Tally
 from siteswitch.protocol.messages.scribes import SetArming
 from siteswitch.protocol.versions import Version
 from siteswitch.recovery.worker import Workers
+from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS, in_plain_words
 from siteswitch.runtime.retry import persist
 from siteswitch.runtime.tasks import together
@@ -24,6 +26,7 @@ from siteswitch.site import Site
 
 _COUNTING_S, _RETRYING_S, _POLL_S = 30.0, 5.0, 0.05
 _GATE_S = HOOKS_S + 5
+_AFTER_HOOKS_S, _MOST_AFTER_HOOKS_S = 10.0, 120.0
 _CALLED_OFF = "another order, or the loss of its controller, called it off"
 
 
@@ -35,6 +38,20 @@ def set_arming(term: Term, call: SetArming) -> Version:
     if now.operation != call.replaces or (new.is_armed and obstacle(term.state, new.to)):
         return 0
     return term.amend(arming=new)
+
+
+async def try_once(seal: Callable[[], Awaitable[Term]], arming: Arming, move: Move, *, hooked: bool) -> Term:
+    """The old site may resume while the hooks run, and a hook may then stop it. So once they have run, the evidence has
+    time to come again. Each new try takes its own promises and counts afresh."""
+    deadline = None
+    while True:
+        try:
+            return await seal()
+        except FAULTS:
+            deadline = deadline or clock.now() + min(arming.after_s + _AFTER_HOOKS_S, _MOST_AFTER_HOOKS_S)
+            if not (hooked and operations.CONSENTED in move.progress.steps) or move.cancelled or clock.now() > deadline:
+                raise
+        await asyncio.sleep(_POLL_S)
 
 
 async def await_consent(site: Site, arming: Arming, move: Move, opening: State, end: Tip, promises: Promises) -> None:

@@ -29,10 +29,13 @@ def _figures(record: Record) -> Figures:
     if not (failovers := [step for step in record.commands("failover") if step.result["outcome"] == "done"]):
         return {}
     fired = failovers[0].result
-    cut = next(step.start for step in record.steps if step.role == "fault" and step.name == "kill")
+    kill = next(step for step in record.steps if step.role == "fault" and step.name == "kill")
+    writes = sorted((write for write in load_writes(record) if write.acknowledged), key=lambda write: write.end)
+    # The lab takes a while to find the processes. The power went after the old site's last answer.
+    cut = max([kill.start, *(write.end for write in writes if write.site != fired["writer"] and write.end < kill.end)])
     first: dict[str, float] = {}
-    for write in sorted(load_writes(record), key=lambda write: write.end):
-        if write.acknowledged and write.site == fired["writer"] and write.end > cut:
+    for write in writes:
+        if write.site == fired["writer"] and write.end > cut:
             first.setdefault(kind_of(write), round(write.end - cut, 3))
     return {
         "cut_to_first_write_seconds": first,
