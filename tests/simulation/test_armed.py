@@ -303,6 +303,27 @@ def test_carried_and_replaced_writes_are_no_loss():
     play(lose_nothing, layout=Layout(carry_bytes=MIXED))
 
 
+async def forward(scene, erased):
+    """The put's row is in a parcel, and its body only in west's store."""
+    await scene.arm()
+    await asyncio.sleep(3)
+    with scene.faults.lagging("rows", 600):
+        version = await write(scene.clients, FILE, padding=2 * MIXED)
+        blobs = scene.world.storage.sites["west"].bodies["blobs"]
+        assert (FILE, version) in blobs.objects
+        with scene.faults.isolated("east"):
+            if erased:
+                scene.faults.loses_data = True
+                blobs.lose([(FILE, version)])
+            failover = await scene.fired()
+    assert (failover.outcome, "would lose 1 write" in failover.reason) == ("refused" if erased else "done", erased)
+
+
+@pytest.mark.parametrize("erased", [False, True])
+def test_a_forwarded_put_is_no_loss_only_if_its_body_is_at_the_standby(erased):
+    play(forward, erased, layout=Layout(carry_bytes=MIXED))
+
+
 async def lack_a_store(scene, store):
     await scene.arm(lose_at_most=1_000)
     await asyncio.sleep(3)

@@ -38,13 +38,16 @@ async def forecast(site: Site, share: Share, task: Forecast, tally: Tally) -> No
     marks = {store: trust.through or 0 for store, trust in before.items()}
     # An intent that is still open may lie below a straggler's marks.
     committed, undecided = await _read(site, share, task, min(state.settled, *marks.values()))
-    absent = await _absent(site, cell, [write for write in committed if not write.deleted], marks)
+    rowless, bodiless = await _absent(site, cell, [write for write in committed if not write.deleted], marks)
     # An early put may have been acknowledged with no outcome, but only once its parcel was safe.
     early = [put for put in undecided if may_apply(put, state)]
-    early = await _absent(site, cell, early, dict.fromkeys(marks, 0))
-    carried, unsure = await at_hand(site, cell, state, [put for put in (*absent, *early) if put.carriage])
-    lacking = {put.version for put in absent} - carried
-    tally.total = count_lost(committed, lacking) + sum(put.version in unsure for put in early)
+    unconfirmed = set[Version]().union(*await _absent(site, cell, early, dict.fromkeys(marks, 0)))
+    absent = rowless | bodiless | unconfirmed
+    wanted = [put for put in (*committed, *early) if put.carriage and put.version in absent]
+    parcels, unsure = await at_hand(site, cell, state, wanted)
+    # A forwarded put's parcel makes up only for its row.
+    lacking = (rowless - parcels.keys()) | {version for version in bodiless if not parcels.get(version)}
+    tally.total = count_lost(committed, lacking) + len(unconfirmed & unsure)
     after = await watch.look(site, cell)
     if changed := [store for store in before if not after[store].continues(before[store])]:
         tally.doubt = f"{site.name}'s store for {changed[0]} fell silent or went back while it was checked"
@@ -89,17 +92,17 @@ async def _read(site: Site, share: Share, task: Forecast, since: Version) -> tup
     return [write for write in committed if write.version not in lost], undecided
 
 
-async def _absent(site: Site, cell: Cell, puts: Sequence[Intent], marks: dict[Store, Version]) -> list[Intent]:
-    """Those that lack their row or their body."""
-    absent = set[Version]()
+async def _absent(
+    site: Site, cell: Cell, puts: Sequence[Intent], marks: dict[Store, Version]
+) -> tuple[set[Version], set[Version]]:
+    """Those that lack their row, and those that lack their body."""
+    rowless, bodiless = set[Version](), set[Version]()
     for page in batches(list(puts), _PAGE):
-        rowless = [put for put in page if put.version > marks["rows"]]
-        absent |= {put.version for put in rowless}.difference(await site.stores.holds(objects_of(rowless)))
-        bodies = [put for put in page if put.body and put.version > marks[put.body.store]]
-        absent.update(
-            *await together(
-                flaws(cell.bodies[store], [put for put in bodies if put.body and put.body.store == store])
-                for store in cell.bodies
-            )
-        )
-    return [put for put in puts if put.version in absent]
+        rows = [put for put in page if put.version > marks["rows"]]
+        rowless |= {put.version for put in rows}.difference(await site.stores.holds(objects_of(rows)))
+        bodies = {
+            store: [put for put in page if put.body and put.body.store == store and put.version > marks[store]]
+            for store in cell.bodies
+        }
+        bodiless.update(*await together(flaws(cell.bodies[store], some) for store, some in bodies.items()))
+    return rowless, bodiless

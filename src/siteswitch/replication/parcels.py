@@ -115,12 +115,15 @@ async def restore(
     return restored
 
 
-async def at_hand(site: Site, cell: Cell, state: State, puts: Sequence[Intent]) -> tuple[set[Version], set[Version]]:
-    """Once that state's epoch is promised: the puts whose parcels open, and the others that may have been safe."""
-    found, unsure = set[Version](), set[Version]()
+async def at_hand(
+    site: Site, cell: Cell, state: State, puts: Sequence[Intent]
+) -> tuple[dict[Version, bool], set[Version]]:
+    """Once that state's epoch is promised: the puts whose parcels open, with whether each has its body too, and the
+    others that may have been safe."""
+    found, unsure = dict[Version, bool](), set[Version]()
     for run in runs_of(puts, lambda put: _ROW_BYTES + body_size(put), _RUN_BYTES):
         opened, missing = await _unpack(site, cell, state, run, promised=state.epoch)
-        found.update(opened)
+        found |= {version: contents.body is not None for version, contents in opened.items()}
         unsure.update(missing)
     return found, unsure
 
