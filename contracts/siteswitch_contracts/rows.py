@@ -238,6 +238,15 @@ async def test_a_commit_says_whether_it_was_the_resend_of_a_lost_write(writer):
     assert await commit(writer, revision(A, 3), request=b"new") == Verdict(Result.REPLACED, v(2))
 
 
+@pytest.mark.parametrize("reason", [None, "uncommitted"])
+async def test_a_try_that_is_known_never_to_have_committed_gives_its_resend_no_basis(writer, reason):
+    await writer.strand([Loss(Intent(A, v(1), request=b"lost"), certain=False)])
+    await writer.release([end := End(v(1), "removed", "in any words", reason)])
+    assert await writer.ends([v(1)]) == [end]
+    await commit(writer, revision(A, 2), request=b"lost")
+    assert [one.basis for one in await writer.history(A, data=False)] == [0 if reason else v(1)]
+
+
 @pytest.mark.parametrize("sent", [None, b"sent"])
 async def test_a_replay_passes_its_own_write_and_that_ones_lost_replays(writer, sent):
     request = sent or replaying(v(3))

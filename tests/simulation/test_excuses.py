@@ -271,7 +271,7 @@ async def lose_half_of_a_transaction(unlike, world, clients, faults, operator):
     await asyncio.sleep(2)
     west, later = world.storage.sites["west"], row.version + 10
     [rows], line = west.rows, partial(Finding, "damage", ROW, finding="lost", stores=("rows",))
-    note = f"{REPLACED}: {show(later + (unlike == 'another row replaced it'))}"
+    note = f"{REPLACED.note}: {show(later + (unlike == 'another row replaced it'))}"
     lines = [
         line(row.version, state="open" if unlike == "its line is open" else "removed", note=note),
         line(later, state="conflict" if unlike == "nobody has chosen" else "discarded"),

@@ -14,6 +14,8 @@ from siteswitch.protocol.versions import Version
 
 FindingName = Literal["lost", "maybe_lost", "stale", "dangling", "resurrected", "orphan"]
 FindingState = Literal["open", "restored", "conflict", "removed", "given_up", "discarded"]
+Reason = Literal["replaced", "superseded", "uncommitted"]
+"""Why a lost write was `removed`, where a later decision depends on that. See `loss_states`."""
 Action = Literal["created", "changed", "deleted"]
 
 LOST: tuple[FindingName, ...] = ("lost", "maybe_lost")
@@ -51,6 +53,7 @@ class Finding(Struct, frozen=True, array_like=True, gc=False):
     """The same, once it has been opened for an operator. It is never stored."""
     not_early: bool = False
     """It had no outcome, and its intent showed that it would have waited for one. The intent may be collected."""
+    reason: Reason | None = None
 
     @property
     def identity(self) -> tuple[Key, str, Version]:

@@ -11,8 +11,9 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from siteswitch.protocol.cases import LOST, Finding, FindingState
+from siteswitch.protocol.cases import LOST, Finding, FindingState, Reason
 from siteswitch.protocol.keys import Key
+from siteswitch.protocol.old_data import reason_in
 from siteswitch.protocol.versions import Version, show
 
 TRANSITIONS: dict[tuple[FindingState, FindingState], str] = {
@@ -36,6 +37,10 @@ class Ending(NamedTuple):
     note: str = ""
     """For people. No decision reads it."""
     stranded: Version = 0
+    reason: Reason | None = None
+
+    def of(self, version: Version) -> "End":
+        return End(version, self.state, self.note, self.reason)
 
 
 OPEN = Ending("open")
@@ -49,6 +54,15 @@ class End(NamedTuple):
     state: FindingState | None
     """None if a release up to 0.4.0 let it go, since those did not say why."""
     note: str = ""
+    reason: Reason | None = None
+
+    @property
+    def why(self) -> Reason | None:
+        return self.reason or reason_in(self.note)
+
+    @property
+    def outcome(self) -> FindingState | Reason:
+        return self.why or self.state or "removed"
 
 
 def foremost(findings: Iterable[Finding]) -> Finding:
@@ -99,7 +113,7 @@ def end(finding: Finding, ending: Ending) -> Finding:
     assert ending.state != "open" and (finding.state, ending.state) in TRANSITIONS, (finding, ending)
     note, stranded = ending.note or finding.note, ending.stranded or finding.stranded
     actor = finding.sealed_actor if stranded in (0, finding.version) else b""  # Another's write may be what waits.
-    return replace(finding, state=ending.state, note=note, stranded=stranded, sealed_actor=actor)
+    return replace(finding, state=ending.state, note=note, stranded=stranded, sealed_actor=actor, reason=ending.reason)
 
 
 def choose(conflict: Finding, epoch: int, *, kept: bool) -> Finding:

@@ -3,6 +3,7 @@ and in that data the lack of a mark proves nothing. See journal/old-data.md."""
 
 from collections.abc import Mapping
 
+from siteswitch.protocol.cases import Reason
 from siteswitch.protocol.versions import Version
 
 UNMARKED = "unmarked through"
@@ -13,3 +14,10 @@ UNCOMPARED = "generated values are uncompared"
 
 def unmarked_through(*bookmarks: Mapping[str, str]) -> Version:
     return max(int(some.get(UNMARKED, 0)) for some in bookmarks)
+
+
+def reason_in(note: str) -> Reason | None:
+    """Releases up to 0.6.1 recorded why a lost write was removed only in these sentences."""
+    if note.startswith("a later write has replaced it"):
+        return "superseded" if ":" in note else "replaced"
+    return "uncommitted" if note == "no site has it, and its own site never acknowledged it" else None

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from siteswitch.protocol.basis import intent_of
 from siteswitch.protocol.cases import DAMAGE, Finding
 from siteswitch.protocol.election import rival_voids
-from siteswitch.protocol.findings import End, Ending, end
+from siteswitch.protocol.findings import Ending, end
 from siteswitch.protocol.journal import Carriage, Intent, Loss
 from siteswitch.protocol.keys import Revision
 from siteswitch.protocol.ledger import Ledger
@@ -26,7 +26,7 @@ from siteswitch.site.notices import doubt_keys
 from siteswitch.stores.base import Rows
 from siteswitch.stores.sharded import Stores
 
-_REFUSED = "it was never acknowledged, and its database came back without it"
+_REFUSED = Ending("removed", "it was never acknowledged, and its database came back without it")
 
 
 def loss_of(committed: Revision) -> Loss:
@@ -151,7 +151,7 @@ async def set_aside(stores: Stores, losses: Sequence[Loss]) -> None:
 
 
 async def _release_moot(rows: Rows, losses: list[Loss]) -> None:
-    await rows.release([End(one.intent.version, "removed", _REFUSED if one.refused_by else REPLACED) for one in losses])
+    await rows.release([(_REFUSED if one.refused_by else REPLACED).of(one.intent.version) for one in losses])
 
 
 async def list_damage(stores: Stores, losses: Sequence[Loss]) -> None:

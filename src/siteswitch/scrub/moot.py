@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from siteswitch.protocol.findings import End
 from siteswitch.protocol.journal import Loss
 from siteswitch.protocol.keys import Key
-from siteswitch.protocol.lost_writes import REPLACED, dossiers
+from siteswitch.protocol.lost_writes import dossiers
 from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import Version
 from siteswitch.site import Site
@@ -24,7 +24,7 @@ async def moot_among(site: Site, source: Rows, page: Sequence[Loss]) -> list[End
     asked = sorted({keys[version] for version in needed})
     here = await site.stores.shard(asked[0]).stranded(asked) if asked else []
     kept = needed.intersection(revision.version for revision in here)
-    if replaced := {end.version: keys[end.version] for end in ends if end.version in kept and end.note == REPLACED}:
+    if replaced := {e.version: keys[e.version] for e in ends if e.version in kept and e.outcome == "replaced"}:
         kept -= await _never_listed(site, replaced)
     return [end for end in ends if end.version not in kept]
 

@@ -1,19 +1,13 @@
-"""The one rule for whether a key is lost. Reads, listings, links, conditions and reports all ask it.
-
-A key is lost while a put above its head is lost, may have been acknowledged, and awaits its repair or an operator's
-choice. What lies beneath that put is then no answer. A replay, a later write or a delete raises the head, and a give-up
-or a choice ends the finding.
-"""
+"""Whether a key is lost. Reads, listings, links, conditions and reports ask here, and `loss_states` has the rule."""
 
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
-from siteswitch.protocol.cases import DAMAGE, Finding, FindingState
-from siteswitch.protocol.findings import UNSETTLED
 from siteswitch.protocol.journal import Intent, Loss
 from siteswitch.protocol.keys import Head, Key, Link, no_head
-from siteswitch.protocol.lost_writes import Case, dossiers, missed_a_delete
-from siteswitch.protocol.versions import Version, epoch_of
+from siteswitch.protocol.loss_states import AWAITING_REPAIR, WITHHOLDING, LossState, may_be_acknowledged, state_of
+from siteswitch.protocol.lost_writes import dossiers
+from siteswitch.protocol.versions import Version
 from siteswitch.runtime.tasks import together
 from siteswitch.stores.base import Floors
 from siteswitch.stores.sharded import Stores
@@ -33,16 +27,17 @@ async def read_current(stores: Stores, shard: int, keys: Sequence[Key], most_byt
     lost: dict[Key, list[Intent]] = {}
     if covered := {key: heads.get(key) or no_head(key) for key in beneath}:
         losses = await stores.rows[shard].losses_above([(key, head.version) for key, head in covered.items()])
-        for put in await _awaited(stores, shard, losses, covered, UNSETTLED):
+        for put in await _awaited(stores, shard, losses, covered, WITHHOLDING):
             lost.setdefault(put.key, []).append(put)
     return Current(floors, heads, data, lost)
 
 
-async def lost_links(stores: Stores, links: Iterable[Link], states: Collection[FindingState] = UNSETTLED) -> set[Link]:
+async def lost_links(stores: Stores, links: Iterable[Link], *, in_conflict: bool = True) -> set[Link]:
     """Those whose key is lost, and those to a lost version that has yet to be settled against another upload.
 
-    A link that a delete covers is never lost. Only lost writes whose findings are in these `states` count.
+    A link that a delete covers is never lost. A write that waits only for an operator counts if `in_conflict`.
     """
+    states = WITHHOLDING if in_conflict else AWAITING_REPAIR
     by_shard: dict[int, list[Link]] = {}
     for link in dict.fromkeys(link for link in links if link.version):
         by_shard.setdefault(stores.shard_index(link.key), []).append(link)
@@ -50,7 +45,7 @@ async def lost_links(stores: Stores, links: Iterable[Link], states: Collection[F
     return {link for part in found for link in part}
 
 
-async def _lost_links(stores: Stores, shard: int, links: list[Link], states: Collection[FindingState]) -> list[Link]:
+async def _lost_links(stores: Stores, shard: int, links: list[Link], states: Collection[LossState]) -> list[Link]:
     rows, keys = stores.rows[shard], list({link.key: None for link in links})
     _, found, _, beneath = await rows.read(keys, None)
     heads = {key: found.get(key) or no_head(key) for key in keys}
@@ -75,56 +70,22 @@ async def _lost_links(stores: Stores, shard: int, links: list[Link], states: Col
 
 
 async def _awaited(
-    stores: Stores, shard: int, losses: Sequence[Loss], heads: Mapping[Key, Head], states: Collection[FindingState]
+    stores: Stores, shard: int, losses: Sequence[Loss], heads: Mapping[Key, Head], states: Collection[LossState]
 ) -> list[Intent]:
-    """The puts among these that may have been acknowledged, and that may yet take the place of these heads."""
-    rows = stores.rows[shard]
+    """The puts among these that are in one of these states."""
+    rows, state = stores.rows[shard], stores.known_state()
     voids = [] if all(loss.certain for loss in losses) else await rows.voids()
-
-    def needed_no_outcome(put: Intent) -> bool:
-        """Releases up to 0.5.0 acknowledged a client's put as it committed."""
-        state = stores.known_state()
-        return bool(state and not 0 < state.confirms_from < put.version and not (put.origin or put.part))
-
-    def may_be_acknowledged(loss: Loss) -> bool:
-        """A put that awaited its outcome in vain was acknowledged to nobody, unless a failover has voided that."""
-        put = loss.intent
-        overtaken = 0 < put.basis < heads[put.key].version
-        in_doubt = needed_no_outcome(put) or any(put.version < below for _, below in voids)
-        return loss.certain or (in_doubt and not overtaken)
-
-    if not (puts := [loss.intent for loss in losses if not loss.intent.deleted and may_be_acknowledged(loss)]):
+    if not (losses := [one for one in losses if may_be_acknowledged(one, heads[one.intent.key], voids, state)]):
         return []
-    findings = await stores.findings_of(list({put.key: None for put in puts}))
-    known = dossiers(findings)
+    findings = await stores.findings_of(list({loss.intent.key: None for loss in losses}))
     if not voids and any(finding.state == "conflict" for finding in findings):
         voids = await rows.voids()
-
-    def ends_it(finding: Finding, put: Intent) -> bool:
-        """A conflict withholds nothing that its author had missed: a delete, or what a repair's copy has overtaken."""
-        head = heads[put.key]
-        if finding.state == "conflict" and put.version > head.version:
-            is_older = put.basis and (not put.origin or put.first_version < head.version)
-            # Only a delete contests a known commit above the head, and its void may be on record at the other site.
-            is_contested = finding.finding == "lost" and head.last_delete
-            if is_older or is_contested or missed_a_delete(Case(finding, None, None, head, None), voids):
-                return True
-        return finding.state not in states
-
-    def counts(put: Intent) -> bool:
-        """One that was in flight as its database restarted was settled then, so no failover has voided its outcome.
-        One that its own site replaced gets no finding."""
-        lines, head = known[put.key].of_write(put.version), heads[put.key]
-        if not lines and put.version < head.version and epoch_of(put.version) == epoch_of(head.version):
-            return False
-        return put.version in certain or needed_no_outcome(put) or all(line.operation != DAMAGE for line in lines)
-
-    certain = {loss.intent.version for loss in losses if loss.certain}
-    puts = list(filter(counts, puts))
-    ended = {end.version for end in await rows.ends([put.version for put in puts])}
-    ended |= {put.version for put in puts if any(ends_it(f, put) for f in known[put.key].of_write(put.version))}
-    if cleared := [put for put in puts if put.version in ended and put.version > heads[put.key].version]:
+    known, puts = dossiers(findings), {loss.intent: loss for loss in losses}
+    ends = {end.version: end for end in await rows.ends([put.version for put in puts])}
+    found = {p: state_of(puts[p], heads[p.key], known[p.key], ends.get(p.version), voids, state) for p in puts}
+    awaited = {put for put in puts if found[put] in states}
+    if ended := [p for p in puts if p not in awaited and found[p] != "untold" and p.version > heads[p.key].version]:
         # An end vouches only for a head that is read after it, since a replay may have come in between.
-        _, now = await rows.heads(list({put.key: None for put in cleared}))
-        ended -= {put.version for put in cleared if now.get(put.key, no_head(put.key)) != heads[put.key]}
-    return [put for put in puts if put.version not in ended]
+        _, now = await rows.heads(list({put.key: None for put in ended}))
+        awaited.update(put for put in ended if now.get(put.key, no_head(put.key)) != heads[put.key])
+    return [put for put in puts if put in awaited]

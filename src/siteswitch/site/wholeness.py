@@ -213,7 +213,7 @@ async def with_broken_links(
     listing = [head for head in heads if head.links]
     links = [link for head in listing for link in head.links]
     broken = await broken_links(stores, links, vouched, look)
-    for link in await lost_links(stores, (link for link in links if link not in broken), ["open"]):
+    for link in await lost_links(stores, (link for link in links if link not in broken), in_conflict=False):
         broken[link] = "rows"
     faults = {head.key: {broken[link] for link in head.links if link in broken} for head in listing}
     return {key: at_fault for key, at_fault in faults.items() if at_fault}

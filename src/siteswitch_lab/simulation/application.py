@@ -11,7 +11,7 @@ from siteswitch.protocol.cases import LOST, newest_by_key
 from siteswitch.protocol.holes import is_hole
 from siteswitch.protocol.journal import Placement
 from siteswitch.protocol.keys import Key, Revision
-from siteswitch.protocol.lost_writes import REPLACED
+from siteswitch.protocol.lost_writes import superseded_by
 from siteswitch.protocol.versions import Version, epoch_of, show
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.stores.base import Floors
@@ -143,7 +143,7 @@ def _is_given_up(world: World, rows: MemoryRows, key: Key, version: Version) -> 
     own = [line for line in lines if line.version == version]
     if any(line.state == "given_up" for line in own):
         return True
-    declined = {f"{REPLACED}: {show(line.version)}" for line in lines if line.state == "discarded"}
+    declined = {superseded_by(line.version).note for line in lines if line.state == "discarded"}
     taken = any(site.rows[0].lost_to_a_restore(version) for site in world.storage.sites.values())
     went_with_it = any(line.state == "removed" and line.note in declined for line in own)
     return went_with_it and taken and version in rows.tables.losses

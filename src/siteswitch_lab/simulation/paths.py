@@ -29,7 +29,7 @@ _SIMULATED = (
 _ENDINGS = (Ended, GaveUp, Refusal)
 _UNLINKED = "a page was written again without a file that was given up on"
 _REPAIRS = (
-    *("V was replayed", UNCOMMITTED, "it was deleted afterwards", "its row had arrived"),
+    *("V was replayed", UNCOMMITTED.note, "it was deleted afterwards", "its row had arrived"),
     *("deleted since", "left at V", "rolled back to V", "removed", "rendered again", _UNLINKED),
 )
 

@@ -12,7 +12,7 @@ from siteswitch.guard.errors import ConditionFailed, OutcomeUnknown
 from siteswitch.payload import Payload
 from siteswitch.protocol.basis import Lineage
 from siteswitch.protocol.keys import TRIAL, Body, Head, Key, Write
-from siteswitch.protocol.lost_writes import REPLACED, UNCOMMITTED, Dossier, may_be_replayed
+from siteswitch.protocol.lost_writes import Dossier, may_be_replayed
 from siteswitch.protocol.operations import Reconcile, Rejoin
 from siteswitch.protocol.originals import is_original
 from siteswitch.protocol.requests import giving_up, passing_over, relinking, request_for
@@ -91,7 +91,7 @@ async def judge_lost_tries(stores: Stores, write: Write, head: Version) -> Versi
     def was_replaced(version: Version) -> bool:
         """A rollback replaces a write too, but gives it up."""
         end = ends.get(version) or known.end_of(version)
-        return bool(end and (end.note == REPLACED or (end.note.startswith(REPLACED) and version > rolled_back)))
+        return bool(end and (end.outcome == "replaced" or (end.outcome == "superseded" and version > rolled_back)))
 
     if replaced := [intent.first_version for intent in committed if was_replaced(intent.version)]:
         return min(replaced)
@@ -99,7 +99,7 @@ async def judge_lost_tries(stores: Stores, write: Write, head: Version) -> Versi
         raise OutcomeUnknown("An earlier try was lost, and a repair may yet replay it. Send it again afterwards.")
     if any(i.version not in ends and i.version not in listed for i in committed):
         raise OutcomeUnknown("An earlier try was committed, and no report has said yet whether it is lost.")
-    in_doubt = (one for one in tries if not (end := ends.get(one.intent.version)) or end.note != UNCOMMITTED)
+    in_doubt = (one for one in tries if not (end := ends.get(one.intent.version)) or end.outcome != "uncommitted")
     if write.condition is None and not (is_repair(write) or committed) and any(in_doubt):  # No condition has failed.
         raise OutcomeUnknown("An earlier try may have taken effect, and the key has been written since. Read the key.")
     return 0

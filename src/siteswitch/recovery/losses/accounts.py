@@ -10,7 +10,7 @@ from bisect import bisect_right
 from collections.abc import Sequence
 
 from siteswitch.protocol.cases import DAMAGE, Finding
-from siteswitch.protocol.findings import UNSETTLED, End, by_key, end
+from siteswitch.protocol.findings import UNSETTLED, by_key, end
 from siteswitch.protocol.journal import Loss
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.lost_writes import REPLACED, dossiers, is_moot, newest_by_epoch, replacement
@@ -112,7 +112,7 @@ async def _list(site: Site, cell: Cell, rows: Rows, losses: list[Loss]) -> None:
     for loss in losses:
         key, version = loss.intent.key, loss.intent.version
         if version > restored and is_moot(version, arrived.get(key, {})):
-            moot.append(End(version, "removed", REPLACED))
+            moot.append(REPLACED.of(version))
         elif line := _covering(version, known.get(key, ())):
             ending = replacement(finding := finding_of(loss, line.operation), [line], state, voids, found=False)
             findings.append(end(finding, ending) if ending else finding)

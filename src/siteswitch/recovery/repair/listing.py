@@ -47,7 +47,7 @@ async def with_whole_links(stores: Stores, listings: Sequence[Listing]) -> list[
             # Either choice in the conflict over a key's creation mends the rows that list it, so they stay as they are.
             dead = await dead_links(stores, list(unmet)) if unmet else set()
             broken.update(unmet.keys() - await lost_links(stores, filter(dead.__contains__, unmet)))
-            lost.update(await lost_links(stores, (k for k in links if k.key in unsettled), ["open"]))
+            lost.update(await lost_links(stores, (k for k in links if k.key in unsettled), in_conflict=False))
         except FAULTS:
             broken.update(links)
 

@@ -20,7 +20,7 @@ from siteswitch.recovery.repair.stranded import Replay, replay_write, settle_los
 from siteswitch.site import Site
 from siteswitch.site.snapshot import Snapshot
 
-_RESTORED, _REPLACED = Ending("restored"), Ending("removed", REPLACED)
+_RESTORED = Ending("restored")
 _BULK_FROM = 20
 
 Mend = Callable[[Sequence[Finding], bool], Awaitable[Mended]]
@@ -84,7 +84,7 @@ def conclude(findings: Sequence[Finding], mended: Mended) -> Repaired:
     for finding in findings:
         if (remedy := mended.remedies.get(finding.key, _RESTORED)) != OPEN:
             replaced = finding.version in mended.replaced and remedy.state == "restored"
-            ended = finding if finding.is_loss else end(finding, _REPLACED if replaced else remedy)
+            ended = finding if finding.is_loss else end(finding, REPLACED if replaced else remedy)
             if finding.key in mended.links:
                 repaired.listing.append(Listing(ended, mended.links[finding.key]))
             else:

@@ -37,5 +37,5 @@ async def list_overwritten(site: Site, first_try: Finding, first: Intent) -> Non
         if head.version == answer.version or (head.body and head.body == first.body):
             ending = conflict_over(edit.version, f"it is a delete, but {why}")
         else:
-            ending = Ending("removed", f"{show(edit.version)} was a delete, but {why}; {REPLACED}", edit.version)
+            ending = Ending("removed", f"{show(edit.version)} was a delete, but {why}; {REPLACED.note}", edit.version)
         await record_findings(site.stores, [end(revived, ending)])

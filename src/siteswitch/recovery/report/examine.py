@@ -10,7 +10,7 @@ from siteswitch.protocol.cases import Finding, newest_by_key, promotion_notes
 from siteswitch.protocol.findings import by_key
 from siteswitch.protocol.journal import STORES, Intent, Loss, Store
 from siteswitch.protocol.keys import Head, Key
-from siteswitch.protocol.lost_writes import REPLACED, Dossier, is_moot, is_outdated, newest_by_epoch
+from siteswitch.protocol.lost_writes import Dossier, is_moot, is_outdated, newest_by_epoch
 from siteswitch.protocol.versions import Version
 from siteswitch.recovery.report.actions import with_actions
 from siteswitch.recovery.report.carried import restore_flawed
@@ -63,7 +63,7 @@ async def _standing(site: Site, window: Window, key: Key, head: Head | None) -> 
 async def _known_replaced(rows: Rows, window: Window, heads: Iterable[Head]) -> set[Version]:
     """A promotion may record a loss again after it was found moot, and the window may have only that later record."""
     beneath = [v for head in heads for loss in window.lost[head.key] if (v := loss.intent.version) < head.version]
-    return {end.version for end in await rows.ends(beneath) if end.note == REPLACED} if beneath else set()
+    return {end.version for end in await rows.ends(beneath) if end.outcome == "replaced"} if beneath else set()
 
 
 async def _vanished_among(site: Site, operation: str, keys: set[Key]) -> list[Finding]:

@@ -3,8 +3,8 @@
 -- Losses are kept for good, and reports and releases read only those that are not settled yet.
 CREATE INDEX ON losses (version) WHERE NOT released;
 
--- How each released loss ended: a finding's state and note. The state is null if a release up to 0.4.0 let it go.
-CREATE TABLE endings (version bigint PRIMARY KEY, state text, note text NOT NULL);
+-- How each released loss ended: a finding's state, note and reason. The state is null if a release up to 0.4.0 let it go.
+CREATE TABLE endings (version bigint PRIMARY KEY, state text, note text NOT NULL, reason text);
 
 -- Writes that the journal refused, though an earlier life may have committed them. Only a full copy reads these.
 CREATE TABLE undone (version bigint PRIMARY KEY);

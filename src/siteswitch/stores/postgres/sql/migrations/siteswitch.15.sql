@@ -1,0 +1,2 @@
+ALTER TABLE endings ADD reason text;
+UPDATE endings SET reason = 'uncommitted' WHERE note = 'no site has it, and its own site never acknowledged it';
