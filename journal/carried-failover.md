@@ -58,6 +58,7 @@ That is roughly 700 to 900 links a second. A busy host lengthens the lag and slo
 
 [A variant](variants/trust-listed-files.patch) reads no file that its watermark vouches for, as the repair does. **We did not take it.** The report then omits a page whose older file has vanished, until the stores have been compared,
 and `test_a_report_that_lists_a_page_for_its_file_lists_the_file_too` fails. Its one run examined 18,768 keys in 8.0 s, which compares with neither run above.
+The report has since come to [read a sample of them](forty-cells-recovery.md#the-report), which keeps that test.
 
 ## Left
 
