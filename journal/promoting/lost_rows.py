@@ -19,6 +19,7 @@ from siteswitch.site.wiring import open_site
 from siteswitch_lab.bench.base import Benchmark, benchmark
 from siteswitch_lab.drills.base import unstall
 from siteswitch_lab.judge.workload import Workload, key_at, named_load
+from siteswitch_lab.plan import BARE
 
 KEYS = 60_000
 
@@ -84,4 +85,6 @@ def quick(load, rate, stall_s, stall):
         trial.command("reconcile")
         trial.rejoin()
 
-    return Benchmark(named_load(load, keys + others, keys // 15 + others // 10, rate), script, checks_itself=True)
+    return Benchmark(
+        named_load(load, keys + others, keys // 15 + others // 10, rate), script, checks_itself=True, lab_options=BARE
+    )

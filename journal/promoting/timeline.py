@@ -21,7 +21,7 @@ from pathlib import Path
 
 TIMED = """
 operations recovery replication scribe.promotion scribe.scribe scribe.office scribe.election stores.sharded
-stores.wholeness stores.postgres.rows stores.postgres.casebook stores.casebooks controller journal.client site
+site.wholeness stores.postgres.rows stores.postgres.casebook stores.casebooks controller journal.client site
 """
 """Every coroutine function of these modules and packages."""
 MOST_A_SECOND = 300
