@@ -27,6 +27,7 @@ _PACKAGES = (
     "etcd=3.4",
     "rclone=1.73",
 )
+OLDER_POSTGRES = {"16": "postgresql=16.14", "17": "postgresql=17.10"}
 _POM = Path(__file__).with_name("cassandra.pom.xml")
 _COPY_JARS = "org.apache.maven.plugins:maven-dependency-plugin:3.8.1:copy-dependencies"
 _IN_PARALLEL = ("-Daether.dependencyCollector.impl=bf", "-Dmaven.artifact.threads=16")
@@ -46,6 +47,11 @@ def program(name: str) -> str:
     return str(prefix() / "bin" / name)
 
 
+def postgres(major: str) -> Path:
+    """The folder of that version's programs. An older one is fetched when it is first wanted."""
+    return fetch_other(OLDER_POSTGRES[major]) if major in OLDER_POSTGRES else prefix() / "bin"
+
+
 def cassandra_jars() -> Path:
     return prefix() / "cassandra"
 
@@ -56,7 +62,7 @@ def fetch() -> Path:
 
 
 def fetch_other(package: str) -> Path:
-    """The folder of programs of a pinned package that no lab needs, such as `redis-server=8.8`."""
+    """The folder of programs of a pinned package that most labs do without, such as `redis-server=8.8`."""
     return _fetch(_folder(package.partition("=")[0], package.encode()), [package]) / "bin"
 
 

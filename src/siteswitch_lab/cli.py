@@ -17,7 +17,7 @@ from siteswitch_lab import binaries, credentials
 from siteswitch_lab.errors import LabError, UsageError
 from siteswitch_lab.lab import Lab
 from siteswitch_lab.link.conditions import STORES
-from siteswitch_lab.plan import CARRY_VARIABLE, PLACES, REPLICATION_VARIABLE, SITES, WAYS
+from siteswitch_lab.plan import CARRY_VARIABLE, PLACES, POSTGRES_VARIABLE, REPLICATION_VARIABLE, SITES, WAYS
 from siteswitch_lab.scale import pack as packing
 from siteswitch_lab.scale.layout import RUNS, SPREAD, inventory
 
@@ -137,6 +137,13 @@ def _show(info: dict[str, Any]) -> None:
     click.option("--bucket-per-shard", is_flag=True, help="Give each shard a blob cluster of its own."),
     click.option("--web", type=int, help="Web processes in each site. By default 2 to 6, by the number of cores."),
     click.option("--store-tls", is_flag=True, help="Let the stores take clients over TLS alone."),
+    click.option(
+        "--postgres",
+        default="18",
+        envvar=POSTGRES_VARIABLE,
+        show_envvar=True,
+        help="PostgreSQL's version: 16, 17 or 18. With two, as in 16,18, east has the first.",
+    ),
     click.option("--superuser/--no-superuser", default=True, help="Whether the harness is one, in PostgreSQL."),
     click.option("--stores-only", is_flag=True, help="Start the stores and the link, and no harness or Lorewiki."),
 )

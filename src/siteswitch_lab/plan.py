@@ -17,6 +17,7 @@ PLACES = (*SITES, "witness")
 CORES_VARIABLE = "SITESWITCH_LAB_CORES"
 CARRY_VARIABLE = "SITESWITCH_LAB_CARRY_BYTES"
 REPLICATION_VARIABLE = "SITESWITCH_LAB_REPLICATION"
+POSTGRES_VARIABLE = "SITESWITCH_LAB_POSTGRES"
 BARE = {"carry_bytes": 0}
 """The options of a lab in which a failover loses every write that trails."""
 
@@ -112,6 +113,10 @@ class Options(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """None leaves the product's default."""
     replication: Way = field(default_factory=_way)
     stores_only: bool = False
+    postgres: Annotated[str, Meta(pattern=r"^1[678](,1[678])?$")] = field(
+        default_factory=lambda: os.environ.get(POSTGRES_VARIABLE) or "18"
+    )
+    """PostgreSQL's major version, or the first site's and then the others'."""
     superuser: bool = True
     """Without one, the harness has a role of its own in PostgreSQL, with only the rights that it needs."""
     store_tls: bool = False
@@ -126,6 +131,10 @@ class Options(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """No disk holds two databases. So Patroni rewinds a former primary, or else deletes it before it copies another."""
     load_minutes: Minutes = 60
     """On many machines, how long each waits for any stage of the others' loading."""
+
+    def __post_init__(self) -> None:
+        if "16" in self.postgres and self.size == "ha" and self.replication == "stores":
+            raise UsageError("PostgreSQL 16 under Patroni cannot have a subscription. Add --replication mixed.")
 
 
 class Node(Struct, frozen=True, kw_only=True):

@@ -17,6 +17,8 @@ async def test_observing_names_each_guarded_write_that_adoption_would_refuse(app
     insert = "INSERT INTO app_events DEFAULT VALUES"
     writes = {level: f"BEGIN ISOLATION LEVEL {level}; {insert}" for level in ("REPEATABLE READ", "SERIALIZABLE")}
     writes |= {"READ COMMITTED": f"BEGIN; {insert}", "TRUNCATE": "BEGIN; TRUNCATE app_events"}
+    writes["WITH HOLD"] = f"BEGIN; {insert}; DECLARE held CURSOR WITH HOLD FOR SELECT 1"
+    writes["TOO LARGE"] = "BEGIN; INSERT INTO app_events SELECT -n FROM generate_series(1, 250001) n"
 
     async def refused():
         found = set()
@@ -31,10 +33,12 @@ async def test_observing_names_each_guarded_write_that_adoption_would_refuse(app
         return found
 
     assert await refused() == set()
+    await app.sql("east", "TRUNCATE app_events")
     named = {one["operation"]: one["statements"] for one in app.must("adopt", "--observe")["bypasses"]}
     app.must("adopt")
+    assert named.pop("TRUNCATE") == 1  # Only the one that bypassed the guard.
     assert named == dict.fromkeys(await refused(), 1)
-    assert {"SERIALIZABLE", "TRUNCATE"} <= named.keys()
+    assert named.keys() == {"SERIALIZABLE", "WITH HOLD", "TOO LARGE"}
 
 
 async def test_a_check_that_fails_behind_the_fence_is_no_refusal(app):

@@ -40,6 +40,7 @@ class Application:
     def __init__(self, seed):
         self.rng, self.schema = random.Random(seed), f"seed_{seed}"
         self.naming = random.Random(f"names {seed}")
+        self.forms = random.Random(f"forms {seed}")
         self.types = {table: self.rng.choice(list(VALUES)) for table in TABLES}
         self.settings = [f"search_path = {self.schema}", *self.rng.sample(SETTINGS, 3)]
 
@@ -60,6 +61,8 @@ class Application:
                 END $$;
                 CREATE CONSTRAINT TRIGGER after_{table} AFTER {pick(["INSERT", "INSERT OR UPDATE OF n"])} ON {table}
                 {pick(TIMINGS)} FOR EACH ROW EXECUTE FUNCTION after_{table}()"""
+        yield f"""CREATE SEQUENCE tickets; CREATE SEQUENCE turns; CREATE {self.forms.choice(["", "UNLOGGED"])} TABLE d (
+            id int PRIMARY KEY, ticket bigint UNIQUE DEFAULT nextval('tickets'), turn bigint UNIQUE)"""
         yield "RESET ROLE"
 
     def statement(self):
@@ -77,7 +80,32 @@ class Application:
             ]
         )
 
+    def rarer_statement(self):
+        """A number that was handed out twice would break a unique constraint, or the order of the rows."""
+        pick, one = self.forms.choice, self.forms.randrange(1, 40)
+        lock = f"hashtext('{self.schema}'), {one}"
+        return pick(
+            [
+                *[f"INSERT INTO d (id, turn) VALUES ({one}, nextval('turns')) RETURNING turn = lastval()"] * 4,
+                "SELECT array_agg(id ORDER BY ticket), array_agg(id ORDER BY turn) FROM d",
+                "SELECT nextval('turns') > coalesce(max(turn), 0) FROM d",
+                f"TRUNCATE {pick(['a CASCADE', 'b', 'b, c', 'c', 'ONLY c RESTART IDENTITY', 'd'])}",
+                f"SELECT pg_try_advisory_xact_lock({lock}), pg_advisory_xact_lock_shared({lock})",
+                f"SELECT pg_advisory_lock({lock}), pg_advisory_unlock({lock}), pg_advisory_unlock({lock})",
+            ]
+        )
+
     def transaction(self):
+        usual = self._usual_transaction()
+        if self.forms.random() < 0.4:
+            return usual
+        level = self.forms.choice(["READ COMMITTED", "REPEATABLE READ"])
+        rarer = [self.rarer_statement() for _ in range(self.forms.randrange(1, 4))]
+        if len(usual) > 1 and self.forms.random() < 0.5:
+            return [*usual[:-1], *rarer, usual[-1]]
+        return [*usual, *self.forms.choice([rarer, [f"BEGIN ISOLATION LEVEL {level}", *rarer, "COMMIT"]])]
+
+    def _usual_transaction(self):
         statements = [self.statement() for _ in range(self.rng.randrange(1, 5))]
         if self.rng.random() < 0.4:
             return ["; ".join(statements)]
@@ -102,7 +130,8 @@ class Application:
         return successes
 
     def views(self):
-        return [f"(SELECT id, n, value, rank, parent FROM {self.schema}.{table})" for table in TABLES]
+        views = [f"(SELECT id, n, value, rank, parent FROM {self.schema}.{table})" for table in TABLES]
+        return [*views, f"(SELECT id, rank() OVER (ORDER BY turn) FROM {self.schema}.d)"]
 
 
 def answer(connection, sql):

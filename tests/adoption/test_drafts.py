@@ -295,8 +295,10 @@ async def test_a_migration_tool_can_truncate_a_table_of_versions_that_is_left_ou
     app.must("adopt")
     app.switch()
     assert shop.ask("SELECT n, name FROM versions, pets") == [(2, "Rex")]
-    with pytest.raises(psycopg.errors.InsufficientPrivilege, match="leave_out"):
-        shop.ask("TRUNCATE pets")
+    for run in (shop.draft, shop.ask):
+        run("TRUNCATE pets; INSERT INTO pets VALUES (2, 'Tom')")
+    app.must("adopt")
+    assert await app.agree("pets") == ["(2,Tom)"]
 
 
 async def test_a_table_that_was_given_a_key_can_get_one_of_its_own(app, shop):

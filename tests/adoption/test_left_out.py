@@ -46,13 +46,16 @@ async def test_a_rebuilt_table_refuses_a_switch_until_it_is_adopted_again(shop):
 async def test_what_cannot_be_copied_is_named_and_refuses_a_switch_unless_it_is_left_out(shop):
     await shop.everywhere("CREATE SEQUENCE tickets; CREATE MATERIALIZED VIEW totals AS SELECT count(*) FROM orders")
     await shop.sql(shop.writer, "SELECT lo_from_bytea(0, 'text')")
-    names = "pg_largeobject, tickets, totals"
+    names = "pg_largeobject, totals"
+    assert names in shop.must("adopt", "--observe", outcome="needs_attention")["problems"][0]
     assert names in shop.must("adopt", outcome="needs_attention")["problems"][0]
     assert names in str(shop.lab.run("check")[1]["problems"])
     assert names in shop.must_refuse("switch", "--to", shop.standby)
     shop.configure('\n[adopt]\ntables = ["*"]\nleave_out = ["log", "pg_largeobject", "t*"]\n')
     shop.must("adopt")
-    assert f"{names} has stayed behind" in shop.switch()["reason"]  # The nodes' own files leave nothing out.
+    assert (
+        "pg_largeobject, tickets, totals has stayed behind" in shop.switch()["reason"]
+    )  # The nodes' own files leave nothing out.
 
 
 async def test_what_no_pattern_names_refuses_a_switch_too(shop):

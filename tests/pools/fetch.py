@@ -7,6 +7,7 @@ from concurrent.futures import ProcessPoolExecutor
 from siteswitch_lab import binaries
 
 OTHER_SERVERS = ("redis-server=8.8", "redis-server=6.2", "seaweedfs=4.18", "libfaketime=0.9.8", "gitea=1.25")
+OTHER_SERVERS += tuple(binaries.OLDER_POSTGRES.values())
 WAGTAIL = "wagtail==8.1.1"
 
 

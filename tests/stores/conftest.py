@@ -1,5 +1,6 @@
 """Each store twice: the simulator's, and the real one. `-k memory` runs the contract suite with no servers."""
 
+import shutil
 import uuid
 from contextlib import asynccontextmanager
 
@@ -13,6 +14,7 @@ from siteswitch.stores.postgres import PostgresCasebook, PostgresRows
 from siteswitch.stores.s3.bodies import S3Bodies
 from siteswitch.stores.valkey.cache import ValkeyCache
 from siteswitch_contracts.bodies import kind as kind
+from siteswitch_lab.lab import Lab
 from siteswitch_lab.simulation.stores.bodies import MemoryBlobs, MemoryContent
 from siteswitch_lab.simulation.stores.cache import MemoryCache
 from siteswitch_lab.simulation.stores.casebook import MemoryCasebook
@@ -51,8 +53,19 @@ async def fresh_database(shard):
         await admin.close()
 
 
-@pytest.fixture(params=["memory", "postgres"])
+@pytest.fixture(scope="session")
+def older_lab(tmp_path_factory):
+    """PostgreSQL 16 at east, and 17 at west."""
+    folder = tmp_path_factory.mktemp("older")
+    with Lab.up(folder, postgres="16,17", stores_only=True, content=False, cache=False) as lab:
+        yield lab
+    shutil.rmtree(folder / "data", ignore_errors=True)
+
+
+@pytest.fixture(params=["memory", "postgres", "postgres-16", "postgres-17"])
 def shard(request):
+    if site := {"postgres-16": "east", "postgres-17": "west"}.get(request.param):
+        return request.getfixturevalue("older_lab").config().places[site].rows[0]
     return east(request).rows[0] if request.param == "postgres" else None
 
 

@@ -134,7 +134,7 @@ async def test_an_old_server_is_told_to_upgrade(shard, tmp_path, unused_tcp_port
                 while not all("version 15" in found.problem for found in await rows.problems()):
                     await asyncio.sleep(0.1)
             problems = [*await rows.problems(), *await attempt("east rows 0", "write", rows.try_write())]
-            assert {found.fix for found in problems} == {"Upgrade to PostgreSQL 18 or later."}
+            assert {found.fix for found in problems} == {"Upgrade to PostgreSQL 16 or later."}
         finally:
             await rows.close()
             server.terminate()

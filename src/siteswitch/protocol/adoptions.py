@@ -10,6 +10,8 @@ from siteswitch.protocol.versions import Version
 
 Numbers = dict[str, dict[str, int]]
 """How far sequences have counted, by kind and column."""
+LOOSE = "loose sequences"
+"""In place of a kind, for those that no column owns. Each goes by its own name."""
 
 
 def ahead(numbers: Numbers, of: Numbers) -> Numbers:

@@ -39,6 +39,9 @@ class Table(Struct, frozen=True):
     problems: list[str]
     definition: list[str] = []
     """All that decides which values it holds and accepts."""
+    draws_on: list[int] = []
+    """The sequences in its defaults that no column owns."""
+    is_unlogged: bool = False
 
     @property
     def is_keyless(self) -> bool:
@@ -48,6 +51,14 @@ class Table(Struct, frozen=True):
         """The same whether or not `ADDED_KEY` has been added yet."""
         problems = [problem for problem in self.problems if not problem.startswith(_KEYLESS)]
         return replace(self, problems=problems, definition=[part for part in self.definition if ADDED_KEY not in part])
+
+
+class Counter(Struct, frozen=True):
+    """A sequence that no column owns."""
+
+    oid: int
+    problem: str
+    is_kept: bool
 
 
 class Adopted(Struct, frozen=True):
@@ -87,13 +98,14 @@ class Layout(Struct):
     changed: set[str] = field(default_factory=set)
     """The tables whose values or rules may have changed since `adopt` compared them."""
     uncopied: list[str] = field(default_factory=list)
-    """Materialized views, foreign tables, sequences that no column owns, and `pg_largeobject`."""
+    """Materialized views, foreign tables, sequences that are not kept, and `pg_largeobject`."""
     unprotected: list[str] = field(default_factory=list)
     """Those, and the tables that are not adopted."""
     roles: dict[str, Role] = field(default_factory=dict)
     """Releases up to 0.6.0 list none."""
     uncompared: list[str] = field(default_factory=list)
     """The tables with generated columns that `adopt` has not compared since the upgrade. See `old_data`."""
+    sequences: dict[str, Counter] = field(default_factory=dict)
 
     @property
     def protected(self) -> set[str]:
@@ -104,6 +116,15 @@ class Layout(Struct):
 
     def matching(self, patterns: Collection[str]) -> set[str]:
         return {name for name in self.tables if is_wanted(name, patterns)}
+
+    def sequences_for(self, tables: Collection[str], patterns: Collection[str]) -> set[str]:
+        """Those that the patterns name, that the tables draw on, or that are kept already and not left out."""
+        drawn = {oid for name in tables if name in self.tables for oid in self.tables[name].draws_on}
+        return {
+            name
+            for name, one in self.sequences.items()
+            if one.oid in drawn or is_wanted(name, patterns) or (one.is_kept and not is_left_out(name, patterns))
+        }
 
     def forgotten(self, patterns: Collection[str]) -> set[str]:
         """The tables that were meant to be adopted, and are not, by these patterns or those of the last `adopt`.
@@ -144,6 +165,15 @@ def differences(name: str, layouts: Mapping[str, Layout]) -> Iterator[str]:
         yield f"{name} differs between the sites: {'; '.join(only)}. Run the same migrations at both."
 
 
+def sequence_obstacles(names: Collection[str], layouts: Mapping[str, Layout]) -> Iterator[str]:
+    for name in sorted(names):
+        for site, layout in layouts.items():
+            if not (one := layout.sequences.get(name)):
+                yield f"{site} has no sequence {name}. Run the application's migrations there."
+            elif one.problem:
+                yield f"At {site}, the sequence {name} {one.problem}"
+
+
 def _role_differences(layouts: Mapping[str, Layout], leaving: str) -> Iterator[str]:
     """Of the roles that can reach an adopted table at either site. One that `leaving` bars is no reason to stay."""
     for (site, here), (other, there) in permutations(layouts.items(), 2):
@@ -167,12 +197,23 @@ def _barred(name: str, role: Role, there: Mapping[str, Role]) -> str:
 
 def left_behind(layouts: Collection[Layout], patterns: Collection[str]) -> Iterator[str]:
     """What the patterns ask for, and the harness cannot copy."""
-    if names := {name for layout in layouts for name in layout.uncopied if layout.is_meant(name, patterns)}:
+    uncopied = ((layout, name) for layout in layouts for name in layout.uncopied if name not in layout.sequences)
+    if names := {name for layout, name in uncopied if layout.is_meant(name, patterns)}:
         yield (
-            f"Nothing copies {', '.join(sorted(names))}: materialized views, foreign tables, large objects and "
-            "sequences that no column owns stay behind. Give a sequence to its column by ALTER SEQUENCE ... OWNED BY. "
-            "Put whatever each site keeps for itself in `adopt.leave_out`. Then run `adopt`."
+            f"Nothing copies {', '.join(sorted(names))}: materialized views, foreign tables and large objects stay "
+            "behind. Put whatever each site keeps for itself in `adopt.leave_out`. Then run `adopt`."
         )
+
+
+def _unkept(layouts: Mapping[str, Layout], protected: Collection[str], patterns: Collection[str]) -> Iterator[str]:
+    """Of the sequences that no column owns."""
+    names = {name for layout in layouts.values() for name in layout.sequences_for(protected, patterns)}
+    for layout in layouts.values():
+        names.update(name for name in layout.sequences if layout.is_meant(name, patterns))
+    yield from sequence_obstacles(names, layouts)
+    unkept = {name for at in layouts.values() for name in names & at.sequences.keys() if not at.sequences[name].is_kept}
+    if unkept:
+        yield f"Nothing protects the sequences {', '.join(sorted(unkept))} yet. Run `adopt`."
 
 
 def _unnamed(layout: Layout, patterns: Collection[str]) -> Iterator[str]:
@@ -221,6 +262,7 @@ def divergences(layouts: Mapping[str, Layout], patterns: Sequence[str], leaving:
     if bare := set().union(*(layout.forgotten(patterns) for layout in layouts.values())) - protected:
         found.append(f"Nothing protects {', '.join(sorted(bare))} yet. Run `adopt`, or correct `adopt.tables` first.")
     found += left_behind(layouts.values(), patterns)
+    found += _unkept(layouts, protected, patterns) if protected else ()
     if leaving and protected:
         found += _unnamed(layouts[leaving], patterns)
     return list(dict.fromkeys(found))

@@ -9,7 +9,6 @@ from pathlib import Path
 from typing import Any
 
 from siteswitch_lab import processes
-from siteswitch_lab.binaries import prefix, program
 from siteswitch_lab.configs import DATABASE, USER, rows_tls
 from siteswitch_lab.credentials import member_tls
 from siteswitch_lab.folder import draft_of, remove, run
@@ -108,10 +107,16 @@ class Patroni(Database):
         first_sql = [f"CREATE DATABASE {DATABASE}"]
         first_sql += [] if self.plan.options.superuser else [f"\\connect {DATABASE}", self.harness_role()]
         account = {"username": USER, "password": self.folder.secret("rows"), **rows_tls(self.folder)}
-        psql = shlex.join([program("psql"), "-X", *login(self.node), "-c", _DROP_OWN_SLOTS, DATABASE])
+        psql = shlex.join([self.program("psql"), "-X", *login(self.node), "-c", _DROP_OWN_SLOTS, DATABASE])
         tidy = shlex.join(["sh", "-c", f"PGPASSWORD=$(cat {shlex.quote(str(self.folder.secrets / 'rows'))}) {psql}"])
         certificate = {"certfile": str(self.folder.cert_file), "keyfile": str(self.folder.key_file)}
         first_log = [{"waldir": str(self.wal / "copy-first")}] if self.wal else []
+        slots = {
+            "sync_replication_slots": "on" if self.plan.stores_can_replicate else "off",
+            # The other site gets no row that a takeover here could lose. It is set for each node, because each names
+            # the other.
+            "synchronized_standby_slots": ",".join(slot_of(n) for n in self.members if n != self.node),
+        }
         return {
             "scope": self._scope,
             "name": self.node.name,
@@ -144,13 +149,13 @@ class Patroni(Database):
                     "postgresql": {"use_pg_rewind": self.plan.options.small_disks, "parameters": self.parameters()},
                 },
                 "initdb": [{"encoding": "UTF8"}, {"locale": "C"}, {"wal-segsize": str(WAL_SEGMENT_MIB)}, *first_log],
-                "post_bootstrap": shlex.join([program("psql"), "-X", *(f"--command={sql}" for sql in first_sql)]),
+                "post_bootstrap": shlex.join([self.program("psql"), "-X", *(f"--command={sql}" for sql in first_sql)]),
             },
             "postgresql": {
                 "listen": self.node.address,
                 "connect_address": self.node.address,
                 "data_dir": str(self.data_dir),
-                "bin_dir": str(prefix() / "bin"),
+                "bin_dir": str(self.programs),
                 "pgpass": str(self.folder.run / f"{self.node.name}.pgpass"),
                 "authentication": {"superuser": account, "replication": account},
                 "callbacks": {"on_start": tidy, "on_role_change": tidy},
@@ -159,7 +164,7 @@ class Patroni(Database):
                 "clone": {
                     "command": shlex.join(["sh", str(Path(__file__).with_name("patroni-clone.sh"))]),
                     "no_leader": True,
-                    "bin_dir": str(prefix() / "bin"),
+                    "bin_dir": str(self.programs),
                     "patronictl": shlex.join(self._patronictl),
                     **({"wal_dir": str(self.wal)} if self.wal else {}),
                     **({"delete_first": "yes"} if self.plan.options.small_disks else {}),
@@ -167,12 +172,7 @@ class Patroni(Database):
                 },
                 "remove_data_directory_on_rewind_failure": True,
                 "remove_data_directory_on_diverged_timelines": True,
-                "parameters": {
-                    "sync_replication_slots": "on" if self.plan.stores_can_replicate else "off",
-                    # The other site gets no row that a takeover here could lose. It is set for each node, because
-                    # each names the other.
-                    "synchronized_standby_slots": ",".join(slot_of(n) for n in self.members if n != self.node),
-                },
+                "parameters": slots if self.major >= "17" else {},
             },
             "watchdog": {"mode": "off"},
         }

@@ -63,7 +63,7 @@ async def add_keys(job: Job, *, observing: bool, overwrite_standby: bool) -> Non
         await job.await_whole()
     async with job.turn():
         if observing:
-            chosen = await chosen_tables(job, both=False, adding_keys=True)
+            chosen = (await chosen_tables(job, both=False, adding_keys=True)).tables
         else:
             chosen = (await tables.plan(job, overwrite_standby=overwrite_standby, adding_keys=True)).chosen
         await tables.add_keys(job, chosen[job.site.name])

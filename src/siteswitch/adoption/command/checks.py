@@ -1,10 +1,27 @@
 """Which tables the configuration names, and whether they can be adopted."""
 
 from functools import partial
+from typing import NamedTuple
 
 from siteswitch.adoption.command.job import Job, Refusal, patiently
-from siteswitch.protocol.layouts import Adopted, Table, differences, is_left_out, obstacles
+from siteswitch.protocol.layouts import (
+    Adopted,
+    Table,
+    differences,
+    is_left_out,
+    is_wanted,
+    obstacles,
+    sequence_obstacles,
+)
 from siteswitch.protocol.transactions import TABLE, table_of
+
+
+class Chosen(NamedTuple):
+    """By site, and then by name."""
+
+    tables: dict[str, dict[str, Table]]
+    sequences: dict[str, dict[str, int]]
+    """The oids of those that no column owns."""
 
 
 def _was_receiving(standby: Adopted) -> bool:
@@ -12,8 +29,8 @@ def _was_receiving(standby: Adopted) -> bool:
     return standby.is_complete or (standby.enforced and not standby.whole)
 
 
-async def chosen_tables(job: Job, *, both: bool, adding_keys: bool = False) -> dict[str, dict[str, Table]]:
-    """By site, and then by name. Tables that were adopted before stay chosen."""
+async def chosen_tables(job: Job, *, both: bool, adding_keys: bool = False) -> Chosen:
+    """Tables that were adopted before stay chosen."""
     site, patterns = job.site, job.site.config.adopt.patterns
     layouts = {
         name: await patiently(at.layout) for name, at in reversed(job.sites.items()) if both or name == site.name
@@ -24,7 +41,7 @@ async def chosen_tables(job: Job, *, both: bool, adding_keys: bool = False) -> d
     problems = [
         f"No table at {site.name} matches `{pattern}`. Correct `adopt.tables`."
         for pattern in site.config.adopt.tables
-        if not ours.matching([pattern])
+        if not ours.matching([pattern]) and not any(is_wanted(name, [pattern]) for name in ours.sequences)
     ]
     names = ours.matching(patterns)
     for kind, adopted in ours.adopted.items():
@@ -47,17 +64,23 @@ async def chosen_tables(job: Job, *, both: bool, adding_keys: bool = False) -> d
         if (left := theirs.get(TABLE + name)) and left.oid is None and left.whole and TABLE + name not in ours.adopted:
             problems.append(f"{name} is half removed at {site.peer_name}. Run `adopt --remove {name}`.")
         problems += [*obstacles(ours.tables[name], names, ours.released), *differences(name, layouts)]
+    counted = ours.sequences_for(names, patterns) if names else set()
+    problems += sequence_obstacles(counted, layouts)
     if problems:
         raise Refusal(*problems)
-    chosen = {at: {name: layout.tables[name] for name in sorted(names)} for at, layout in layouts.items()}
+    chosen = Chosen(
+        {at: {name: layout.tables[name] for name in sorted(names)} for at, layout in layouts.items()},
+        {at: {name: layout.sequences[name].oid for name in sorted(counted)} for at, layout in layouts.items()},
+    )
     await _expect_rights(job, chosen)
     return chosen
 
 
-async def _expect_rights(job: Job, chosen: dict[str, dict[str, Table]]) -> None:
+async def _expect_rights(job: Job, chosen: Chosen) -> None:
     problems = []
     for at, tables in job.sites.items():
-        grants = await patiently(partial(tables.needed_grants, [table.oid for table in chosen.get(at, {}).values()]))
+        oids = [*(table.oid for table in chosen.tables.get(at, {}).values()), *chosen.sequences.get(at, {}).values()]
+        grants = await patiently(partial(tables.needed_grants, oids))
         problems += [f"At {at}, have a superuser run {grant}." for grant in grants]
     if problems:
         raise Refusal(*problems)

@@ -57,6 +57,8 @@ async def _forget(job: Job, at: Tables, kinds: list[str]) -> None:
             job.progress(f"Forgetting the revisions of {table_of(kind)}")
     if await at.installed():
         remains = any(kind.startswith(TABLE) for kind in await at.adopted())
+        if not remains:
+            await patiently(partial(at.keep_sequences, {}, parity=0))
         await patiently(partial(at.set_patterns, job.site.config.adopt.patterns if remains else []))
     if not await at.adopted():
         await patiently(at.uninstall)

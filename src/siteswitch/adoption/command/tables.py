@@ -35,7 +35,7 @@ _PAGES_AHEAD = 3
 
 
 async def observe(job: Job) -> None:
-    chosen = (await chosen_tables(job, both=False))[job.site.name]
+    chosen = (await chosen_tables(job, both=False)).tables[job.site.name]
     for tables in job.sites.values():
         await patiently(tables.install)
     adopted = await job.here.adopted()
@@ -48,6 +48,7 @@ async def observe(job: Job) -> None:
         job.tables[table.name] = {}
     await patiently(partial(job.here.call, "watch_deferred_triggers", timeout_s=LOCK_S))
     job.bypasses = [one for one in await job.here.bypasses() if one["operation"].lower() not in WRITING_LEVELS]
+    job.problems.extend(left_behind([await patiently(job.here.layout)], job.site.config.adopt.patterns))
 
 
 async def add_keys(job: Job, names: Collection[str]) -> None:
@@ -65,6 +66,7 @@ async def add_keys(job: Job, names: Collection[str]) -> None:
 class Plan:
     chosen: dict[str, dict[str, Table]]
     """By site, and then by name."""
+    sequences: dict[str, dict[str, int]]
     from_writer: set[str]
     """The tables whose rows at the writer are the truth, as opposed to a copy that is yet to be filled."""
     overwritten: set[str]
@@ -75,7 +77,7 @@ class Plan:
 
 async def plan(job: Job, *, overwrite_standby: bool, adding_keys: bool = False) -> Plan:
     writer, standby = job.site.name, job.site.peer_name
-    chosen = await chosen_tables(job, both=True, adding_keys=adding_keys)
+    chosen, sequences = await chosen_tables(job, both=True, adding_keys=adding_keys)
     adopted = {site: await tables.adopted() for site, tables in job.sites.items()}
 
     def known(site: str, name: str, state: str) -> bool:
@@ -107,7 +109,7 @@ async def plan(job: Job, *, overwrite_standby: bool, adding_keys: bool = False) 
     await rewrites.check(job, [TABLE + name for name in chosen[writer]])
     await lineages.expect_alike(job, [TABLE + name for name in chosen[writer]])
     begins_any = not all(any(known(site, name, "is_complete") for site in adopted) for name in chosen[writer])
-    return Plan(chosen, from_writer, from_writer if overwrite_standby else set(), begins_any)
+    return Plan(chosen, sequences, from_writer, from_writer if overwrite_standby else set(), begins_any)
 
 
 async def adopt(job: Job, plan: Plan) -> None:
@@ -117,7 +119,12 @@ async def adopt(job: Job, plan: Plan) -> None:
         await patiently(partial(tables.set_patterns, job.site.config.adopt.patterns))
         if chosen[site]:
             job.changes.append(f"The tables at {site} refuse writes that bypass the guard.")
+        # First, so that every transaction that is carried has their numbers.
+        await patiently(partial(tables.keep_sequences, plan.sequences[site], job.site.config.parity_of(site)))
         for name, table in chosen[site].items():
+            if table.is_unlogged:
+                job.tell(f"Making {name} logged at {site}")
+                await patiently(partial(tables.call, "set_logged", str(table.oid), timeout_s=LOCK_S))
             await _take(job, site, table, enforce=True, source=site == writer and name in plan.from_writer)
         await patiently(partial(tables.call, "watch_deferred_triggers", timeout_s=LOCK_S))
         await patiently(tables.drop_drafts)

@@ -198,6 +198,14 @@ class Transactions:
             with asking_the_database():
                 await self._site.stores.rows[0].set_bookmark(DELETED_SINCE.format(void), "yes")
 
+    async def expect_seen(self, truncated: str) -> None:
+        """Of a transaction that has truncated tables under a snapshot. See sql/truncating.sql."""
+        with asking_the_database():
+            tables = self._site.stores.tables()
+            name = tables and await tables.call("first_outdated", truncated, timeout_s=_CONFIRM_S)
+        if name:
+            raise Unavailable(f"{name} had changed since the snapshot in which it was truncated. Run it again.")
+
     async def await_earlier(self, *, deletes: bool = False) -> None:
         """For a transaction whose writes matched no row. It has no intent to show that this site is still the writer.
         And another may have deleted its rows, and not be acknowledged yet.

@@ -18,7 +18,7 @@ from siteswitch.adoption.connections.proofs import Proofs
 from siteswitch.adoption.connections.views import View
 from siteswitch.guard import arguments
 from siteswitch.guard.errors import InvalidRequest, OutcomeUnknown, Unavailable
-from siteswitch.protocol.adoptions import Numbers
+from siteswitch.protocol.adoptions import LOOSE, Numbers
 from siteswitch.protocol.journal import Placement
 from siteswitch.protocol.transactions import (
     MAX_BYTES,
@@ -411,6 +411,10 @@ async def _changes(connection: Any, on_loop: OnLoop, migration: bool) -> _Change
             raise Unavailable(refusal)
     elif watched == "on":
         raise Unavailable("This site's database is as an earlier release left it. Upgrade the site's auditors first.")
+    if deletes and isolation != "read committed":
+        [(truncated,)] = await query(connection, "SELECT siteswitch_tables.truncations()")
+        if truncated:
+            await on_loop(partial(Transactions.expect_seen, truncated=truncated))
     if rows and isolation not in WRITING_LEVELS:
         raise InvalidRequest(
             "A transaction that changes an adopted table cannot be SERIALIZABLE: PostgreSQL may refuse it at its "
@@ -433,6 +437,7 @@ async def _changes(connection: Any, on_loop: OnLoop, migration: bool) -> _Change
         raise InvalidRequest(f"The primary keys of a transaction's rows may have {MAX_NAMES_BYTES >> 20} MiB in all.")
     actor = arguments.actor(actor.decode()) if rows else ""
     carried = {kind for kind, _, data in rows if data}
+    carried |= {LOOSE} if carried else set()
     numbers = {kind: own for kind, own in json.loads(moved).items() if kind not in carried}
     return _Changes(rows, wrote, bool(tried), json.loads(unverified), actor, deletes, proofs, numbers, holds_cursor)
 

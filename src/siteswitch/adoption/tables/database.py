@@ -19,13 +19,14 @@ from siteswitch.config import RowsConfig
 from siteswitch.protocol.adoptions import Numbers
 from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Key
-from siteswitch.protocol.layouts import Adopted, Layout, Role, Table
+from siteswitch.protocol.layouts import Adopted, Counter, Layout, Role, Table
 from siteswitch.protocol.old_data import UNCOMPARED, UNMARKED
 from siteswitch.protocol.transactions import TABLE, table_of
 from siteswitch.protocol.versions import NEWER_THAN_ANY, Version
 from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import batches
 from siteswitch.stores.base import SERVER_SQL, Floors, StoreError
+from siteswitch.stores.postgres.checks import grant_for_triggers
 from siteswitch.stores.postgres.columns import from_key
 from siteswitch.stores.postgres.database import TIMEOUT_S, Database
 from siteswitch.stores.postgres.schemas import script
@@ -37,11 +38,13 @@ _SCHEMA = "siteswitch_tables"
 _SCRIPTS = (
     "tables",
     "access",
+    "paths",
     "confining",
     "reproducing",
     "generated",
     "checks",
     "sequences",
+    "loose",
     "rules",
     "watching",
     "capture",
@@ -51,6 +54,7 @@ _SCRIPTS = (
     "drafts",
     "carrying",
     "sealing",
+    "truncating",
     "lineage",
     "members",
     "rewrites",
@@ -107,9 +111,9 @@ _RESTORED = "its database was restored to before a table was adopted or let go"
 def _script(*names: str) -> str:
     read = partial(script, folder=resources.files(__package__) / "sql")
     text = read(*names)
-    text = text.replace("THE POLICIES", f"({read('policies').strip()})")
-    shape = read("shape").strip()
-    return text.replace("WITH SETTINGS", _SETTINGS).replace("THE SHAPE", f"({shape})").replace("IS OUTDATED", _OUTDATED)
+    for part in ("policies", "shape", "exposure", "seeker", "schemas", "stranger"):
+        text = text.replace(f"THE {part.upper()}", f"({read(part).strip()})")
+    return text.replace("WITH SETTINGS", _SETTINGS).replace("IS OUTDATED", _OUTDATED)
 
 
 class Fitness(Struct, frozen=True):
@@ -221,12 +225,14 @@ class Tables:
 
     async def needed_grants(self, oids: Sequence[int] = ()) -> list[str]:
         """What a superuser must run before this role can adopt those tables, or anything."""
-        sql = f"""SELECT format('`ALTER ROLE %I SUPERUSER`. Only the first `adopt` needs that, for its event triggers',
-                                rolname)
-                  FROM pg_roles WHERE rolname = current_user AND NOT rolsuper AND NOT {_INSTALLED}
-                  UNION SELECT format('`GRANT %s TO %I`', relowner::regrole, current_user)
-                  FROM pg_class WHERE oid = ANY ($1) AND NOT pg_has_role(relowner, 'USAGE')"""
-        return [row[0] for row in await self.database.fetch(sql, oids)]
+        sql = """SELECT format('`GRANT %s TO %I`', relowner::regrole, current_user)
+                 FROM pg_class WHERE oid = ANY ($1) AND NOT pg_has_role(relowner, 'USAGE')
+                 UNION SELECT format('`ALTER ROLE %I BYPASSRLS`, since %s forces row security', current_user, relname)
+                 FROM pg_class WHERE oid = ANY ($1) AND relforcerowsecurity AND row_security_active(oid)"""
+        grants = [row[0] for row in await self.database.fetch(sql, oids)]
+        if not await self.installed() and (grant := await grant_for_triggers(self.database)):
+            grants.append(f"`{grant}`. Only the first `adopt` needs that, for its event triggers")
+        return grants
 
     async def end_intruders(self) -> list[str]:
         return [user for (user,) in await self.database.fetch(script("intruders"))]
@@ -406,8 +412,25 @@ class Tables:
         """All that holds data which a move leaves behind, unless it is `left_out` on purpose."""
         found, patterns = await self.database.fetch(_script("holders")), (*left_out, *_EACH_SITES_OWN)
         protected = {one.oid for one in (await self.adopted()).values() if one.enforced} if found else set()
+        protected |= await self._kept_sequences() if found else set()
         bare = (name for oid, name, is_table in found if oid not in protected and (tables_too or not is_table))
         return sorted(name for name in bare if not any(fnmatchcase(name, pattern) for pattern in patterns))
+
+    async def _kept_sequences(self) -> set[int]:
+        """A schema that is yet to be upgraded has none."""
+        if await self.database.value(f"SELECT to_regclass('{_SCHEMA}.loose_sequences') IS NULL"):
+            return set()
+        return {oid for (oid,) in await self.database.fetch(f"SELECT sequence::oid FROM {_SCHEMA}.loose_sequences")}
+
+    async def sequences(self) -> dict[str, Counter]:
+        found = await self.database.fetch(_script("unowned"))
+        kept = await self._kept_sequences() if found else set()
+        return {name: Counter(oid, problem, oid in kept) for name, oid, problem in found}
+
+    async def keep_sequences(self, sequences: Mapping[str, int], parity: int) -> None:
+        """By name, with their oids. Any other that no column owns is let go."""
+        if sequences or await self._kept_sequences():
+            await self.call("keep_loose", list(sequences.values()), list(sequences), parity, timeout_s=6 * TIMEOUT_S)
 
     async def adopted(self) -> dict[str, Adopted]:
         # The last column is missing until the schema has been upgraded.
@@ -420,8 +443,11 @@ class Tables:
         return standing.tokens is not None or bool(standing.flaw)
 
     async def layout(self) -> Layout:
-        tables, adopted, standing = await asyncio.gather(self.survey(), self.adopted(), self.standing())
+        tables, adopted, standing, sequences = await asyncio.gather(
+            self.survey(), self.adopted(), self.standing(), self.sequences()
+        )
         layout = Layout(tables, adopted, standing.flaw, bool(standing.unfilled) or standing.outdated)
+        layout.sequences = sequences
         if standing.tokens is not None:
             sql = f"""SELECT ARRAY(TABLE {_SCHEMA}.patterns), ARRAY(TABLE {_SCHEMA}.released),
                              ARRAY(SELECT kind FROM {_SCHEMA}.unwatched)"""
@@ -552,6 +578,8 @@ class Tables:
         for kind, adopted in (await self.adopted()).items():
             if adopted.enforced and adopted.oid:
                 await self.call("tend_sequences", kind, parity, timeout_s=6 * TIMEOUT_S)
+        if await self._kept_sequences():
+            await self.call("tend_loose", parity, timeout_s=6 * TIMEOUT_S)
 
     async def expect_copy(self, kind: str, *, observed_too: bool = False) -> None:
         """From here on, this site's first copy of the kind is unfinished. A table is enforced only once it is taken."""

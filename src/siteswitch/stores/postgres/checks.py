@@ -14,9 +14,10 @@ _PUBLISHES = """SELECT EXISTS (SELECT FROM pg_publication p JOIN pg_publication_
 _LEFT_OVER = """SELECT EXISTS (SELECT FROM slots) OR EXISTS (
                     SELECT FROM pg_subscription s JOIN pg_database d ON d.oid = s.subdbid
                     WHERE s.subname = 'siteswitch' AND d.datname = current_database())"""
-_GRANT_FOR_TRIGGERS = """SELECT format('ALTER ROLE %I SUPERUSER', current_user)
-                         FROM pg_roles WHERE rolname = current_user AND NOT rolsuper
-                         AND NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'siteswitch_dropped')"""
+_MAKES_TRIGGERS = """
+    IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'siteswitch_dropped') THEN
+        CREATE EVENT TRIGGER siteswitch_trial ON sql_drop EXECUTE FUNCTION pg_catalog.no_such_function();
+    END IF"""
 _WAITING = " If Patroni holds it back for want of its peer, see the manual's stores.md, under Patroni."
 
 
@@ -37,10 +38,20 @@ async def problems(primary: Database, replica_urls: list[str], *, replicates: bo
     ]
 
 
+async def grant_for_triggers(primary: Database) -> str:
+    """What would let the role make the event triggers of adopted tables, unless it may or they are there."""
+    if await primary.may(_MAKES_TRIGGERS):
+        return ""
+    return str(await primary.value("SELECT format('ALTER ROLE %I SUPERUSER', current_user)"))
+
+
 async def _settings(primary: Database, replicates: bool) -> list[Problem]:
     try:
         wrong = await primary.fetch(script("problems"), len(primary.urls) > 1, replicates)
-        found = [Problem(primary.name, *row) for row in (*wrong, *await primary.fetch(script("rights"), replicates))]
+        found = [Problem(primary.name, *row) for row in wrong]
+        for problem, fix, trial in await primary.fetch(script("rights"), replicates):
+            if not (trial and await primary.may(trial)):
+                found.append(Problem(primary.name, problem, fix))
         if await primary.value("SELECT to_regclass('subscription') IS NULL"):
             fix = "Start this site's auditors, which create them."
             found.append(Problem(primary.name, "The harness's tables are missing.", fix))
@@ -57,7 +68,7 @@ async def _settings(primary: Database, replicates: bool) -> list[Problem]:
             found.append(Problem(primary.name, "Rows are not replicating from the other site.", fix))
         for schema in await primary.outdated("siteswitch", "siteswitch_casebook", "siteswitch_tables"):
             fix = "Run this release's auditors at this site, which upgrade it. If it stays so, their log says why."
-            if schema == "siteswitch_tables" and (grant := await primary.value(_GRANT_FOR_TRIGGERS)):
+            if schema == "siteswitch_tables" and (grant := await grant_for_triggers(primary)):
                 fix = f"Its upgrade makes event triggers. Have a superuser run `{grant}`, and undo that afterwards."
             found.append(Problem(primary.name, f"The schema {schema} is as an earlier release left it.", fix))
         found += [Problem(primary.name, *row) for row in await primary.fetch(script("connections"))]

@@ -22,16 +22,40 @@ BEGIN
     END LOOP;
 END $$;
 
--- For a statement on a table that is only observed. A commit through the guard strikes it from `pending`. The guard does not
--- make up for a TRUNCATE or an isolation level, so those are counted at once. `adopt` knows which levels it would refuse.
-CREATE FUNCTION observe(of_kind text, statement text) RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION count_bypass(of_kind text, trait text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-    INSERT INTO pending SELECT 'observed', of_kind, statement WHERE statement <> 'TRUNCATE';
-    INSERT INTO bypasses AS b
-    SELECT of_kind, trait, session_user, current_setting('application_name'), pg_backend_pid(), 1, now()
-    FROM unnest(ARRAY[statement, upper(current_setting('transaction_isolation'))]) trait
-    WHERE trait NOT IN ('INSERT', 'UPDATE', 'DELETE', 'READ COMMITTED')
+    INSERT INTO bypasses AS b VALUES (of_kind, trait, session_user, current_setting('application_name'), pg_backend_pid(), 1, now())
     ON CONFLICT ON CONSTRAINT bypasses_pkey DO UPDATE SET statements = b.statements + 1, latest = now();
+END $$;
+
+-- For a statement on a table that is only observed, with its rows and their bytes. A commit through the guard strikes it from
+-- `pending`. The guard does not make up for an isolation level, so that is counted at once. `adopt` knows which it would refuse.
+CREATE FUNCTION observe(of_kind text, statement text, size jsonb) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    INSERT INTO pending VALUES ('observed', of_kind, statement), ('measured', of_kind, size::text);
+    PERFORM count_bypass(of_kind, upper(current_setting('transaction_isolation'))) WHERE reads_a_snapshot();
+END $$;
+
+-- At a commit through the guard, what else it would refuse. A row that several statements have changed counts for each.
+CREATE FUNCTION observe_commit(most integer, most_bytes bigint) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    WITH measured AS (DELETE FROM pending WHERE xid = pg_current_xact_id() AND what = 'measured' RETURNING kind, name::jsonb AS size)
+    INSERT INTO pending SELECT 'refused', kind, trait FROM (SELECT DISTINCT kind FROM measured) kinds, (
+        SELECT 'TOO LARGE' FROM measured HAVING sum((size->>0)::bigint) > most OR sum((size->>1)::bigint) > most_bytes
+        UNION SELECT 'WITH HOLD' FROM pg_cursors WHERE is_holdable AND creation_time >= now()) traits (trait);
+    IF FOUND THEN
+        PERFORM count_bypass(kind, name) FROM pending WHERE xid = pg_current_xact_id() AND what = 'refused';
+    END IF;
+END $$;
+
+-- A crash would empty the table, and leave its heads. A logged table may not refer to an unlogged one, so its parents go first.
+CREATE FUNCTION set_logged(of regclass, children regclass[] DEFAULT '{}') RETURNS void LANGUAGE plpgsql WITH SETTINGS AS $$
+BEGIN
+    IF (SELECT relpersistence = 'u' FROM pg_class WHERE oid = of) AND of <> ALL (children) THEN
+        PERFORM set_logged(confrelid, children || of) FROM pg_constraint WHERE conrelid = of AND contype = 'f';
+        PERFORM lock_table(of, 'ACCESS EXCLUSIVE');
+        PERFORM alter_as(relowner, format('ALTER TABLE %s SET LOGGED', of)) FROM pg_class WHERE oid = of;
+    END IF;
 END $$;
 
 -- An identity needs no grant on its sequence, so whoever could insert still can.
@@ -43,9 +67,9 @@ BEGIN
     END IF;
 END $$;
 
-CREATE FUNCTION empty(of regclass) RETURNS void LANGUAGE plpgsql
-SET session_replication_role = replica SET siteswitch.fitting = on AS $$
+CREATE FUNCTION empty(of regclass) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
+    usual text[] := swap_settings('{{session_replication_role, replica}, {siteswitch.fitting, on}}');
     enabling text;
 BEGIN
     INSERT INTO pending SELECT 'fitting', kind FROM adopted WHERE relation = of UNION SELECT 'fitting', kind_by_name(of);
@@ -53,6 +77,7 @@ BEGIN
     PERFORM change_table('DELETE FROM ', of, '', NULL, NULL);
     EXECUTE enabling;
     DELETE FROM pending WHERE xid = pg_current_xact_id() AND what = 'fitting';
+    PERFORM swap_settings(usual);
 END $$;
 
 -- The lock on the table waits for its open transactions, so none runs partly under the old triggers.
@@ -88,8 +113,9 @@ END $$;
 -- A site that is not the source starts from an empty table, which its audit fills with whatever has arrived. A table that
 -- is taken already, and has its triggers, is not locked.
 CREATE FUNCTION take(of regclass, of_kind text, enforce boolean, source boolean, own_parity integer) RETURNS void
-LANGUAGE plpgsql WITH SETTINGS SET session_replication_role = replica AS $$
+LANGUAGE plpgsql WITH SETTINGS AS $$
 DECLARE
+    usual text[] := swap_settings('{{session_replication_role, replica}}');
     afresh boolean;
 BEGIN
     PERFORM pg_advisory_xact_lock(21335, -20);
@@ -123,6 +149,7 @@ BEGIN
         PERFORM lock_table(of, 'SHARE ROW EXCLUSIVE');  -- Whoever inserts keeps its sequences locked too.
     END IF;
     PERFORM tend_sequences(of_kind, own_parity);
+    PERFORM swap_settings(usual);
 END $$;
 
 -- A confined statement has a later snapshot than its caller, so it shows nothing about a key whose head has moved since.
@@ -302,7 +329,7 @@ FROM pg_constraint, LATERAL (
     JOIN pg_operator o ON o.oid = equality
     JOIN pg_attribute c ON (c.attrelid, c.attnum) = (conrelid, from_column)
     JOIN pg_attribute p ON (p.attrelid, p.attnum) = (confrelid, to_column)) sql
-WHERE contype = 'f' AND conenforced;
+WHERE contype = 'f' AND is_enforced(pg_constraint);
 
 CREATE FUNCTION orphans(of_kind text, OUT name text, OUT rows bigint) RETURNS SETOF record LANGUAGE plpgsql STABLE
 SET search_path = siteswitch_tables, pg_temp SET enable_seqscan = on AS $$

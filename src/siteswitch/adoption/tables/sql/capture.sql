@@ -28,6 +28,7 @@ CREATE FUNCTION capture() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER WITH
 DECLARE
     naming text;
     noted bigint := 1;
+    size jsonb;
 BEGIN
     IF EXISTS (SELECT FROM pending WHERE xid = pg_current_xact_id_if_assigned() AND what = 'fitting' AND kind = TG_ARGV[0]) THEN
         RETURN NULL;
@@ -46,12 +47,12 @@ BEGIN
         PERFORM mend_sequences(a, '{}') FROM adopted a WHERE kind = TG_ARGV[0] AND enforced;
         RETURN NULL;
     ELSIF NOT TG_ARGV[1]::boolean THEN
-        PERFORM observe(TG_ARGV[0], TG_OP);
-    ELSIF TG_OP = 'TRUNCATE' THEN
-        RAISE insufficient_privilege USING
-            MESSAGE = format('siteswitch refuses TRUNCATE on %s: each deleted row needs a tombstone', TG_TABLE_NAME),
-            HINT = 'Use DELETE, through the guard. If a migration tool keeps its version here, run `siteswitch adopt --remove` '
-                   'for the table, and put it in `adopt.leave_out`.';
+        IF TG_OP IN ('INSERT', 'UPDATE') THEN
+            SELECT jsonb_build_array(count(*), sum(octet_length(concat(new_rows.*)))) INTO size FROM new_rows;
+        ELSIF TG_OP = 'DELETE' THEN
+            SELECT jsonb_build_array(count(*), 0) INTO size FROM old_rows;
+        END IF;
+        PERFORM observe(TG_ARGV[0], TG_OP, size);
     ELSE
         -- An unchanged application may tell its user of success before it commits, so it must hear of a refusal now.
         IF current_setting('siteswitch.gateway', true) = 'on' THEN
@@ -64,10 +65,14 @@ BEGIN
             PERFORM set_config('siteswitch.placings', count::text, true) FROM placings;
             PERFORM pg_current_xact_id(), pg_advisory_xact_lock_shared(21335, -24);  -- These outlast a RESET ALL.
         END IF;
-        IF TG_OP = 'DELETE' THEN  -- Its commit is acknowledged as a delete, whatever rows it ends with.
+        IF TG_OP IN ('DELETE', 'TRUNCATE') THEN  -- Its commit is acknowledged as a delete, whatever rows it ends with.
             PERFORM pg_advisory_xact_lock_shared(21335, -25);
             INSERT INTO pending VALUES ('tried', TG_ARGV[0]);  -- So the guard must make that commit too.
             PERFORM watch();
+        END IF;
+        IF TG_OP = 'TRUNCATE' THEN
+            PERFORM note_truncated(TG_RELID, TG_ARGV[0]);
+            RETURN NULL;
         END IF;
         naming := (key_sql(TG_RELID)).naming;
         EXECUTE 'INSERT INTO pending ' || concat_ws(' UNION ',
@@ -176,8 +181,9 @@ CREATE TYPE change AS (
 -- Adds the revisions of rows that `adopt` copies as they stand, all or none.
 -- Returns the verdict that stopped it, if any.
 CREATE FUNCTION record(changes change[], tombstones_floor bigint, rows_floor bigint) RETURNS text
-LANGUAGE plpgsql SET siteswitch.recording = on AS $$
+LANGUAGE plpgsql AS $$
 DECLARE
+    usual text[] := swap_settings('{{siteswitch.recording, on}}');
     refusal text;
     settings jsonb := (SELECT jsonb_object_agg(kind, settings_for_copy(relation_of(kind), names, held => false))
                        FROM (SELECT kind, array_agg(name) AS names FROM unnest(changes) GROUP BY kind) kinds);
@@ -195,7 +201,9 @@ BEGIN
     IF EXISTS (SELECT FROM unplaced) THEN
         DELETE FROM unplaced u USING unnest(changes) c WHERE (u.kind, u.name) = (c.kind, c.name);
     END IF;
+    PERFORM swap_settings(usual);
     RETURN NULL;
 EXCEPTION WHEN SQLSTATE 'SW001' THEN
+    PERFORM swap_settings(usual);
     RETURN refusal;
 END $$;

@@ -19,16 +19,18 @@ BEGIN
     RETURN CASE WHEN deleted AND data <> '' THEN substr(data, 1, length(data) - 1) || ', "anew": true}'::bytea ELSE data END;
 END $$;
 
--- Its rows, in the order of their versions. The last one carries its notes.
+-- Its rows, in the order of their versions. The last one carries its notes, and the numbers of loose.sql.
 CREATE FUNCTION numbered(OUT kind text, OUT name text, OUT data bytea) RETURNS SETOF record LANGUAGE plpgsql AS $$
 DECLARE
     numbers jsonb := kept('numbers');
     noted jsonb := kept('notes');
     settings jsonb := kept('settings');
+    loose jsonb := CASE WHEN numbers ? '' THEN jsonb_build_object('', numbers->'') END;
 BEGIN
     RETURN QUERY SELECT c.kind, c.name, with_delete(with_settings(
-                        CASE WHEN noted IS NULL OR image IS NULL OR lead(n) OVER rows IS NOT NULL THEN data_of(image, numbers->c.kind)
-                        ELSE convert_to(format('{"notes": %s, ', noted), 'UTF8') || substr(data_of(image, numbers->c.kind), 2) END,
+                        CASE WHEN image IS NULL OR lead(n) OVER rows IS NOT NULL THEN data_of(image, numbers->c.kind)
+                        ELSE convert_to('{' || coalesce('"notes": ' || noted::text || ', ', ''), 'UTF8') || substr(data_of(
+                            image, coalesce(coalesce(numbers->c.kind, '{}') || loose, numbers->c.kind)), 2) END,
                         settings #> ARRAY[c.kind, c.name]),
                         (c.kind, c.name) IN (SELECT p.kind, p.name FROM pending p
                                              WHERE xid = pg_current_xact_id() AND what = 'removed' AND p.name IS NOT NULL))
@@ -134,14 +136,17 @@ BEGIN
     IF reads_a_snapshot() THEN
         PERFORM expect_current_snapshot();
     END IF;
-    DELETE FROM pending WHERE xid = pg_current_xact_id() AND what IN ('observed', 'tried');
+    IF EXISTS (SELECT FROM pending WHERE xid = pg_current_xact_id() AND what = 'measured') THEN
+        PERFORM observe_commit(most, most_bytes);
+    END IF;
+    DELETE FROM pending WHERE xid = pg_current_xact_id() AND what IN ('observed', 'tried', 'refused');
     IF (SELECT count(*) > most FROM (SELECT DISTINCT p.kind, p.name FROM pending p
                                      WHERE xid = pg_current_xact_id() AND what = 'changed') names) THEN
         RETURN NEXT;
         RETURN;
     END IF;
     -- Kept, since the rows must read the same when their revisions are added.
-    PERFORM keep('numbers', jsonb_strip_nulls(jsonb_object_agg(k, numbers_of(relation_of(k)))))
+    PERFORM keep('numbers', jsonb_strip_nulls(jsonb_object_agg(k, numbers_of(relation_of(k))) || jsonb_build_object('', loose_numbers())))
     FROM (SELECT DISTINCT p.kind FROM pending p WHERE xid = pg_current_xact_id() AND what = 'changed') kinds (k);
     PERFORM keep('settings', jsonb_object_agg(k, settings))
     FROM (SELECT p.kind, array_agg(DISTINCT p.name) FROM pending p WHERE xid = pg_current_xact_id() AND what = 'changed'
@@ -189,9 +194,9 @@ BEGIN
 END $$;
 
 -- With no foreign key or trigger of the application's. Returns the row as it was, as a revision's data.
-CREATE FUNCTION swap_quietly(of_kind text, of_name text, data bytea) RETURNS bytea LANGUAGE plpgsql
-SET session_replication_role = replica AS $$
+CREATE FUNCTION swap_quietly(of_kind text, of_name text, data bytea) RETURNS bytea LANGUAGE plpgsql AS $$
 DECLARE
+    usual text[] := swap_settings('{{session_replication_role, replica}}');
     of regclass := relation_of(of_kind);
     revision jsonb := nullif(convert_from(data, 'UTF8'), '');
     earlier bytea := with_settings(data_of((images(of, ARRAY[of_name]))[1]), (head_settings(of_kind, ARRAY[of_name]))[1]);
@@ -199,6 +204,7 @@ DECLARE
 BEGIN
     PERFORM put_rows(of, ARRAY[of_name], ARRAY[revision->'row'], ARRAY[revision->'settings']);
     EXECUTE enabling;
+    PERFORM swap_settings(usual);
     RETURN earlier;
 END $$;
 

@@ -15,7 +15,7 @@ BEGIN
           FROM pg_attribute, types_in(atttypid) part JOIN pg_type ON oid = part WHERE attrelid = of AND typtype = 'd'
          ) o (object, owner, relation, domain)
     JOIN pg_constraint c ON (conrelid, contypid) = (relation, domain)
-    WHERE contype = 'c' AND conenforced AND depends_on_settings(conbin) AND pg_has_role(o.owner, 'USAGE');
+    WHERE contype = 'c' AND is_enforced(c) AND depends_on_settings(conbin) AND pg_has_role(o.owner, 'USAGE');
 END $$;
 
 -- Such a check that fails is set aside while the rows are put. It is back before any other transaction can look, as

@@ -11,6 +11,10 @@ BEGIN
     IF lacking IS NOT NULL THEN
         EXECUTE format('GRANT %s ON %s TO CURRENT_USER', lacking, of);
     END IF;
+    IF row_security_active(of) THEN  -- A row that a policy hid from a confined statement would pass for deleted.
+        RAISE insufficient_privilege USING
+            MESSAGE = format('siteswitch cannot see every row of %s. Have a superuser run ALTER ROLE %I BYPASSRLS', of, current_user);
+    END IF;
 END $$;
 
 -- Whether an expression could do more than compute a value from its row. Only a superuser can make a function in C.
@@ -67,15 +71,24 @@ BEGIN
             OR EXISTS (SELECT FROM pg_cast c WHERE (castsource, casttarget) = (part, part) AND c.oid >= 16384)));
 END $$;
 
--- The replica's role keeps these from the database's own event triggers.
-CREATE FUNCTION define_quietly(statements text) RETURNS void LANGUAGE plpgsql
-SET session_replication_role = replica SET client_min_messages = warning AS $$
+-- For one that may fire the table's triggers and rules.
+CREATE FUNCTION changing_runs_code(of regclass) RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
-    EXECUTE statements;
+    RETURN writing_runs_code(of) OR current_setting('session_replication_role') <> 'replica';
 END $$;
 
+-- The replica's role keeps these from the database's own event triggers.
+CREATE FUNCTION define_quietly(statements text) RETURNS void LANGUAGE plpgsql SET client_min_messages = warning AS $$
+DECLARE
+    usual text[] := swap_settings('{{session_replication_role, replica}}');
+BEGIN
+    EXECUTE statements;
+    PERFORM swap_settings(usual);
+END $$;
+
+-- With only one source, that stands in both gaps.
 CREATE FUNCTION joined(parts text[], sources text[]) RETURNS text LANGUAGE sql IMMUTABLE
-RETURN parts[1] || coalesce(sources[1] || parts[2], '') || coalesce(sources[2] || parts[3], '');
+RETURN parts[1] || coalesce(sources[1] || parts[2], '') || coalesce(coalesce(sources[2], sources[1]) || parts[3], '');
 
 -- The statement runs in a function of the owner's, which cannot change its role. That lives in a schema which no other
 -- transaction sees, so nobody can alter it. Views let it past row security on the owner's own tables.
@@ -140,8 +153,9 @@ DECLARE
     owner regrole := (SELECT relowner FROM pg_class WHERE oid = relations[1]);
     statement text := joined(parts, relations::text[]);
 BEGIN
-    IF runs_code THEN
-        settings := settings || jsonb_build_object('search_path', search_path_of(relations[1]));
+    IF runs_code AND settings IS NOT NULL THEN
+        settings := settings || jsonb_build_object('search_path', search_path_of(
+            relations[1], triggers_too => NOT only_reads AND current_setting('session_replication_role') <> 'replica'));
     END IF;
     IF runs_code AND NOT pg_has_role(owner::oid, current_user, 'MEMBER') THEN
         RETURN QUERY SELECT * FROM run_as(owner, relations, parts, names, images, settings, only_reads);
@@ -172,12 +186,8 @@ BEGIN
     RETURN EXISTS (SELECT FROM read_table('SELECT NULL::text, NULL::jsonb FROM ', of, ' LIMIT 1'));
 END $$;
 
-CREATE FUNCTION change_table(
-    before text, of regclass, after text, names text[], images jsonb[], settings jsonb DEFAULT NULL,
-    uses_defaults boolean DEFAULT false
-) RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION change_table(before text, of regclass, after text, names text[], images jsonb[]) RETURNS void
+LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM FROM run_on(
-        ARRAY[of], ARRAY[before, after || ' RETURNING NULL::text, NULL::jsonb'], names, images, coalesce(settings, '{}'),
-        writing_runs_code(of) OR uses_defaults OR current_setting('session_replication_role') <> 'replica');
+    PERFORM FROM run_on(ARRAY[of], ARRAY[before, after || ' RETURNING NULL::text, NULL::jsonb'], names, images, '{}', changing_runs_code(of));
 END $$;

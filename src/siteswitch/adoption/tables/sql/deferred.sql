@@ -119,22 +119,34 @@ BEGIN
     END LOOP;
 END $$;
 
-CREATE FUNCTION begin_round() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
+-- If the guard has prepared this round, it defers every constraint, and returns what `prepare_round` found.
+CREATE FUNCTION take_round(which text) RETURNS text LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
 DECLARE
     deferring text;
+BEGIN
+    IF is_read_only() OR which NOT IN ('round', 'probe') THEN
+        RETURN NULL;
+    END IF;
+    WITH done AS (DELETE FROM pending WHERE xid = pg_current_xact_id() AND what = which RETURNING name)
+    SELECT min(name) INTO deferring FROM done;
+    IF deferring IS NOT NULL THEN
+        SET CONSTRAINTS ALL DEFERRED;
+        INSERT INTO pending VALUES ('early');
+    END IF;
+    RETURN deferring;
+END $$;
+
+-- Before PostgreSQL 18, a deferred trigger runs as whoever fires it. So no function with the harness's rights may make a
+-- constraint immediate in an application's session, and this one has none.
+CREATE FUNCTION begin_round() RETURNS trigger LANGUAGE plpgsql WITH SETTINGS AS $$
+DECLARE
+    deferring text := take_round(NEW.what);
     prompt text;
     modes jsonb := nullif(current_setting('siteswitch.modes', true), '');
 BEGIN
-    IF is_read_only() THEN
-        RETURN NULL;
-    END IF;
-    WITH done AS (DELETE FROM pending WHERE xid = NEW.xid AND what = NEW.what RETURNING name)
-    SELECT min(name) INTO deferring FROM done;
     IF deferring IS NULL THEN
         RETURN NULL;
     END IF;
-    SET CONSTRAINTS ALL DEFERRED;
-    INSERT INTO pending VALUES ('early');
     SELECT string_agg(name, ', ') INTO prompt FROM (
         SELECT format('%s.%I', connamespace::regnamespace, conname) AS name, bool_or(condeferred) AS is_late
         FROM pg_constraint WHERE condeferrable AND has_schema_privilege(connamespace, 'USAGE') AND NOT pg_is_other_temp_schema(connamespace)

@@ -40,6 +40,7 @@ BEGIN
         PERFORM pg_advisory_xact_lock_shared(21335, -31) FROM pg_event_trigger_dropped_objects() WHERE original AND NOT is_temporary;
     ELSIF TG_EVENT = 'ddl_command_end' THEN
         PERFORM pg_advisory_xact_lock_shared(21335, -31) FROM pg_event_trigger_ddl_commands() WHERE schema_name IS DISTINCT FROM 'pg_temp';
+        PERFORM expect_no_exposure(TG_TAG) WHERE TG_TAG IN ('GRANT', 'ALTER SCHEMA');
         IF TG_TAG NOT IN (
             'ALTER TABLE', 'CREATE INDEX', 'ALTER INDEX', 'CREATE TRIGGER', 'ALTER TRIGGER', 'CREATE POLICY', 'ALTER POLICY',
             'CREATE RULE', 'ALTER RULE', 'CREATE FUNCTION', 'CREATE STATISTICS', 'CREATE CAST', 'ALTER DOMAIN', 'ALTER TYPE',

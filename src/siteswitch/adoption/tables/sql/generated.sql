@@ -115,6 +115,6 @@ BEGIN
         RAISE insufficient_privilege USING
             MESSAGE = format('siteswitch refuses to replace %s: the generated column %s of %s would differ between the sites',
                              replaced.function::regprocedure, replaced.name, replaced.relation),
-            HINT = 'Make a function with another name. Give it to the column with SET EXPRESSION, or add the column anew.';
+            HINT = 'Make a function with another name. Add the column anew, or from PostgreSQL 17 on use SET EXPRESSION.';
     END IF;
 END $$;

@@ -12,4 +12,4 @@ GRANT EXECUTE ON FUNCTION note, note_files, rows_to_carry, add_revisions, seal_r
 GRANT EXECUTE ON FUNCTION keep_drafts, note_drafted_tables, take_heads, take_writers_rows, latest_note, other_changes, used_tables, written_since,
     head_version TO PUBLIC;
 -- These too concern only the caller's own transaction.
-GRANT EXECUTE ON FUNCTION prepare_round, probe_twins, queue_first, has_tried, vet_locks TO PUBLIC;
+GRANT EXECUTE ON FUNCTION prepare_round, take_round, probe_twins, queue_first, has_tried, vet_locks, truncations TO PUBLIC;

@@ -7,8 +7,8 @@ SELECT pid FROM pg_locks
 WHERE locktype = 'advisory' AND granted AND NOT (objsubid = 2 AND classid IN (21335, 21336, 21337))
   AND database = (SELECT oid FROM pg_database WHERE datname = current_database());
 
--- Names an adopted table whose sequence the transaction has used, or which it has locked, whole or by rows, at a site that
--- does not write. Both sites alter their tables, so that is no claim. A LOCK TABLE alone is no altering.
+-- Names a sequence that the transaction has used, or its adopted table, or one that it has locked, whole or by rows, at a site
+-- that does not write. Both sites alter their tables, so that is no claim. A LOCK TABLE alone is no altering.
 -- A foreign key of a table that is left out locks rows too, and means only this site's.
 CREATE FUNCTION claimed_table() RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
@@ -20,7 +20,10 @@ BEGIN
                  WHERE age(c.xmin) <= 0  -- As by CLUSTER, which fires no event trigger.
                     OR EXISTS (SELECT FROM pg_locks  -- See `watch_defining`.
                                WHERE pid = pg_backend_pid() AND (locktype, classid, objid) = ('advisory', 21335, (-31)::oid)))
-        SELECT min(substr(kind, 7)) FROM adopted a
+        SELECT name FROM loose JOIN held ON relation = sequence
+        WHERE mode = 'RowExclusiveLock' AND relation NOT IN (TABLE altered) AND pg_current_xact_id_if_assigned() IS NOT NULL
+        UNION ALL
+        SELECT substr(kind, 7) FROM adopted a
         WHERE enforced AND a.relation NOT IN (TABLE altered) AND a.relation IN (
             SELECT refobjid FROM held JOIN pg_sequence ON seqrelid = relation
             JOIN pg_depend ON (classid, objid) = ('pg_class'::regclass, seqrelid)
@@ -31,7 +34,8 @@ BEGIN
             UNION ALL
             SELECT relation FROM held parent WHERE mode = 'RowShareLock' AND NOT (SELECT writable FROM fence) AND NOT EXISTS (
                 SELECT FROM held child JOIN pg_constraint ON conrelid = child.relation
-                WHERE confrelid = parent.relation AND child.mode NOT IN ('AccessShareLock', 'RowShareLock'))));
+                WHERE confrelid = parent.relation AND child.mode NOT IN ('AccessShareLock', 'RowShareLock')))
+        ORDER BY 1 LIMIT 1);
 END $$;
 
 -- Whether the transaction has run a statement that writes to an adopted table, if a RESET ALL has cleared the settings that

@@ -28,47 +28,6 @@ BEGIN
     RETURN NULL;
 END $$;
 
--- The functions behind a table's checks, indexes and generated columns may use the application's own unqualified names.
--- Its sessions' path is not known here, so this has every schema of the table's owner, after the likeliest ones.
-CREATE FUNCTION likely_path_of(of regclass) RETURNS text LANGUAGE plpgsql STABLE AS $$
-BEGIN
-    RETURN (
-        SELECT concat_ws(', ',
-            (SELECT replace(substr(setting, 13), '"$user"', relowner::regrole::text)
-             FROM pg_db_role_setting, unnest(setconfig) setting
-             WHERE setrole IN (0, relowner) AND starts_with(setting, 'search_path=')
-               AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
-             ORDER BY setrole DESC, setdatabase DESC LIMIT 1),
-            relnamespace::regnamespace, 'public',
-            (SELECT string_agg(quote_ident(nspname), ', ' ORDER BY nspname) FROM pg_namespace
-             WHERE nspowner = relowner AND nspname !~ '^(pg_|information_schema$|siteswitch($|_))'),
-            'pg_temp')
-        FROM pg_class WHERE oid = of);
-END $$;
-
--- The harness's own statements run under that path too, as the table's owner, and an exact overload wins over PostgreSQL's
--- function or operator. So a schema is left out in which a role that lacks the owner's rights has made one.
-CREATE FUNCTION search_path_of(of regclass) RETURNS text LANGUAGE plpgsql STABLE AS $$
-DECLARE
-    owner oid := (SELECT relowner FROM pg_class WHERE oid = of);
-    builtin oid := 'pg_catalog'::regnamespace;
-    shadowing oid[] := ARRAY(
-        SELECT pronamespace FROM pg_proc p WHERE oid >= 16384 AND NOT pg_has_role(proowner, owner, 'MEMBER')
-          AND EXISTS (SELECT FROM pg_proc WHERE proname = p.proname AND pronamespace = builtin OFFSET 0)
-        UNION ALL
-        SELECT oprnamespace FROM pg_operator o WHERE oid >= 16384 AND NOT pg_has_role(oprowner, owner, 'MEMBER')
-          AND EXISTS (SELECT FROM pg_operator WHERE oprname = o.oprname AND oprnamespace = builtin OFFSET 0)
-        UNION ALL  -- An older snapshot would hide what this session's role has made since, which the parser sees.
-        SELECT oid FROM pg_namespace WHERE current_setting('transaction_isolation') <> 'read committed'
-          AND NOT pg_has_role(session_user, owner, 'MEMBER') AND EXISTS (
-              SELECT FROM pg_roles r WHERE pg_has_role(session_user, r.oid, 'MEMBER')
-              AND has_schema_privilege(r.oid, pg_namespace.oid, 'CREATE')));
-BEGIN
-    RETURN (SELECT string_agg(part[1], ',' ORDER BY n)
-            FROM regexp_matches(likely_path_of(of), '(?:"[^"]*"|[^,"])+', 'g') WITH ORDINALITY p (part, n)
-            WHERE (to_regnamespace(part[1])::oid = ANY (shadowing)) IS NOT TRUE);
-END $$;
-
 -- Runs a statement once for each set of settings. `carried` has the rows' images, and then their settings.
 -- It has its caller's rights and search path, so one confined call serves rows of any number of tenants. A confined call
 -- for each would keep some thirty locks until the commit.
@@ -99,7 +58,9 @@ DECLARE
         SELECT string_agg(format('t.%I::text <> s.image->>%L', name, name), ' OR ') FROM columns
         WHERE relation = of AND NOT updatable AND format('t.%I', name) <> (key_sql(of)).ordering);
     part record;
-    merging text;
+    updating text;
+    inserting text;
+    parts text[];
     uses_defaults boolean;
 BEGIN
     -- An identity column cannot be updated, so a row that was deleted and inserted again gets the same treatment here.
@@ -121,28 +82,31 @@ BEGIN
             PERFORM change_table('DELETE FROM ', of, ' t USING unnest($1) s (name) WHERE ' || matching, part.names, NULL);
             CONTINUE;
         END IF;
-        SELECT format(
-            ' t USING unnest($1, $2) s (name, image) ON %s WHEN MATCHED THEN %s
-             WHEN NOT MATCHED THEN INSERT (%s) OVERRIDING SYSTEM VALUE VALUES (%s)',
-            matching,
-            coalesce('UPDATE SET ' || string_agg(format('%I = %s', name, value), ', ')
-                     FILTER (WHERE updatable AND given AND (part.unchanged ? name) IS NOT TRUE),
-                     'DO NOTHING'),
-            string_agg(quote_ident(name), ', ') FILTER (WHERE given OR atthasmissing),
-            string_agg(value, ', ') FILTER (WHERE given OR atthasmissing)),
-            NOT bool_and(given OR atthasmissing)
-        INTO merging, uses_defaults
+        -- The MERGE of PostgreSQL 16 takes no view, and so could not be confined.
+        SELECT string_agg(format('%I = %s', name, value), ', ') FILTER (WHERE updatable AND given AND (part.unchanged ? name) IS NOT TRUE),
+               format(' (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM unnest($1, $2) s (name, image)
+                       WHERE s.name NOT IN (TABLE siteswitch_found) RETURNING NULL::text, NULL::jsonb',
+                      string_agg(quote_ident(name), ', ') FILTER (WHERE given OR atthasmissing),
+                      string_agg(value, ', ') FILTER (WHERE given OR atthasmissing)),
+               NOT bool_and(given OR atthasmissing)
+        INTO updating, inserting, uses_defaults
         FROM columns JOIN pg_attribute ON (attrelid, attnum) = (relation, number),
              LATERAL (SELECT name = ANY (part.shape), array_to_string(attmissingval, '')) g (given, initial),
              from_text_sql(CASE WHEN given THEN format('s.image->>%L', name) ELSE quote_literal(initial) END, atttypid) value
         WHERE relation = of;
+        parts := CASE WHEN updating IS NULL THEN ARRAY[
+            'WITH siteswitch_found AS (SELECT s.name FROM ', format(' t, unnest($1) s (name) WHERE %s) INSERT INTO ', matching)]
+        ELSE ARRAY[
+            'WITH siteswitch_found AS (UPDATE ',
+            format(' t SET %s FROM unnest($1, $2) s (name, image) WHERE %s RETURNING s.name) INSERT INTO ', updating, matching)]
+        END || inserting;
         IF part.mixed THEN  -- The table's name has to become a text, and its row type has the same one.
-            PERFORM run_on(
-                ARRAY[of], ARRAY['SELECT * FROM siteswitch_tables.under_settings(pg_catalog.concat(''MERGE INTO '', pg_catalog.pg_typeof(NULL::',
-                                 format('), %L), $1, $2)', merging)],
+            PERFORM run_on(ARRAY[of], ARRAY[
+                format('SELECT * FROM siteswitch_tables.under_settings(pg_catalog.concat(%L, pg_catalog.pg_typeof(NULL::', parts[1]),
+                format('), %L, pg_catalog.pg_typeof(NULL::', parts[2]), format('), %L), $1, $2)', parts[3])],
                 part.names, part.images || part.settings, '{}', runs_code => true);
         ELSE
-            PERFORM change_table('MERGE INTO ', of, merging, part.names, part.images, part.settings[1], uses_defaults);
+            PERFORM run_on(ARRAY[of], parts, part.names, part.images, part.settings[1], changing_runs_code(of) OR uses_defaults);
         END IF;
     END LOOP;
 END $$;
@@ -280,8 +244,9 @@ END $$;
 -- The replica's role does not keep a trigger or a rule that is ENABLE ALWAYS or ENABLE REPLICA from running again. This
 -- disables those, and returns the SQL that must put them back in the same transaction.
 -- Autovacuum gives way only to one who has waited for the `deadlock_timeout`.
-CREATE FUNCTION silence(of regclass) RETURNS text LANGUAGE plpgsql SET deadlock_timeout = '100ms' AS $$
+CREATE FUNCTION silence(of regclass) RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
+    usual text[] := swap_settings('{{deadlock_timeout, 100ms}}');
     disabling text;
     enabling text;
 BEGIN
@@ -293,6 +258,7 @@ BEGIN
           UNION ALL SELECT 'RULE', rulename, ev_enabled FROM pg_rewrite WHERE ev_class = of) own (what, name, mode)
     WHERE mode IN ('A', 'R');
     EXECUTE coalesce(disabling, '');
+    PERFORM swap_settings(usual);
     RETURN coalesce(enabling, '');
 END $$;
 
@@ -300,8 +266,9 @@ END $$;
 -- ended. A schema change is waited for, and so is a migration at work. If it wants what this transaction has, this one
 -- finds the deadlock first, and so is the one to be rolled back.
 CREATE FUNCTION place(of_kind text, names text[]) RETURNS void LANGUAGE plpgsql
-SET lock_timeout = '500ms' SET deadlock_timeout = '50ms' SET session_replication_role = replica SET siteswitch.fitting = on AS $$
+SET lock_timeout = '500ms' AS $$
 DECLARE
+    usual text[] := swap_settings('{{deadlock_timeout, 50ms}, {session_replication_role, replica}, {siteswitch.fitting, on}}');
     of regclass := relation_of(of_kind);
     images jsonb[];
     initials jsonb := initial_values(of);
@@ -345,6 +312,7 @@ BEGIN
                 INSERT INTO pending VALUES ('removed', of_kind);
                 PERFORM watch();
             END IF;
+            PERFORM swap_settings(usual);
             RETURN;
         EXCEPTION WHEN lock_not_available THEN
             IF (SELECT writable FROM fence) AND (SELECT rows FROM floors) > 0 THEN
@@ -410,8 +378,9 @@ BEGIN
 END $$;
 
 -- All or none. A few of the rows at fault are tried first, since very many may be waiting.
-CREATE FUNCTION place_stuck() RETURNS void LANGUAGE plpgsql SET siteswitch.whole = on AS $$
+CREATE FUNCTION place_stuck() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
+    usual text[] := swap_settings('{{siteswitch.whole, on}}');
     began timestamptz := clock_timestamp();
     misfits unplaced[];
 BEGIN
@@ -424,7 +393,9 @@ BEGIN
     IF misfits <> '{}' THEN
         RAISE SQLSTATE 'SW002';
     END IF;
+    PERFORM swap_settings(usual);
 EXCEPTION WHEN SQLSTATE 'SW002' THEN
+    PERFORM swap_settings(usual);
     UPDATE unplaced u SET state = 'waiting' FROM stuck s
     WHERE (u.kind, u.name) = (s.kind, s.name) AND s.state IN ('older', 'absent');
     PERFORM keep_waiting(NULL, NULL, misfits);

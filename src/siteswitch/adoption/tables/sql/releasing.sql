@@ -22,8 +22,9 @@ END $$;
 
 -- Forgets the revisions up to a version, of one page of keys. Returns the last name, or null at the end.
 CREATE FUNCTION forget_through(of_kind text, through bigint, after text, most integer) RETURNS text LANGUAGE plpgsql
-WITH SETTINGS SET siteswitch.recording = on AS $$
+WITH SETTINGS AS $$
 DECLARE
+    usual text[] := swap_settings('{{siteswitch.recording, on}}');
     keys bytea[] := ARRAY(
         SELECT key FROM heads WHERE starts_with(of_kind, 'table:') AND key > key_of(of_kind, after)
         AND key < convert_to(of_kind, 'UTF8') || '\x01'::bytea ORDER BY key LIMIT most);
@@ -37,6 +38,7 @@ BEGIN
     WHERE h.key = ANY (keys) AND h.version <= through AND (u.kind, u.name) = (of_kind, name_in(h.key));
     DELETE FROM heads WHERE key = ANY (keys) AND version <= through;
     UPDATE heads SET last_delete = 0 WHERE key = ANY (keys) AND last_delete BETWEEN 1 AND through;
+    PERFORM swap_settings(usual);
     RETURN name_in(keys[cardinality(keys)]);
 END $$;
 

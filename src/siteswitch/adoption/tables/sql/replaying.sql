@@ -14,9 +14,9 @@ BEGIN
 END $$;
 
 -- As the standby places them: their triggers and cascades have run already, and what those wrote is among the rows.
-CREATE FUNCTION write_quietly(of_kind text, names text[], revisions jsonb[]) RETURNS void LANGUAGE plpgsql
-SET session_replication_role = replica SET siteswitch.fitting = on AS $$
+CREATE FUNCTION write_quietly(of_kind text, names text[], revisions jsonb[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
+    usual text[] := swap_settings('{{session_replication_role, replica}, {siteswitch.fitting, on}}');
     of regclass := relation_of(of_kind);
     wanted jsonb[];
     settings jsonb[];
@@ -36,6 +36,7 @@ BEGIN
     DELETE FROM pending WHERE xid = pg_current_xact_id() AND what = 'fitting';
     INSERT INTO pending SELECT 'changed', of_kind, unnest(names) UNION ALL SELECT 'removed', of_kind, NULL;
     PERFORM watch();
+    PERFORM swap_settings(usual);
 END $$;
 
 CREATE TYPE missed_row AS (kind text, name text, data bytea, version bigint, head bigint);
@@ -85,18 +86,22 @@ END $$;
 -- Returns why the rows do not fit, if so. Without `since` they are deletes, which stand whatever refers to their rows.
 -- In a deadlock this transaction is the one to be rolled back.
 CREATE FUNCTION apply_missed(missed missed_row[], since bigint) RETURNS text LANGUAGE plpgsql
-WITH SETTINGS SET lock_timeout = '2s' SET deadlock_timeout = '50ms' AS $$
+WITH SETTINGS SET lock_timeout = '2s' AS $$
+DECLARE
+    usual text[] := swap_settings('{{deadlock_timeout, 50ms}}');
 BEGIN
     IF since IS NULL THEN
         PERFORM write_missed(missed);
     ELSE
         PERFORM replay_missed(missed, since);
     END IF;
+    PERFORM swap_settings(usual);
     RETURN NULL;
 EXCEPTION
     WHEN lock_not_available OR transaction_rollback OR insufficient_resources OR operator_intervention THEN
         RAISE;
     WHEN OTHERS THEN
+        PERFORM swap_settings(usual);
         RETURN SQLERRM;
 END $$;
 

@@ -76,7 +76,7 @@ BEGIN
         SELECT CASE WHEN NOT checked OR conbin::text ~ 'funcid \d{5}|:varattno [0-]' THEN 'false'
                ELSE format('NOT (%s)', pg_get_expr(conbin, of)) END,
                format('it would fail the check %s', conname)
-        FROM pg_constraint WHERE conrelid = of AND contype = 'c' AND conenforced AND depends_on_settings(conbin)
+        FROM pg_constraint c WHERE conrelid = of AND contype = 'c' AND is_enforced(c) AND depends_on_settings(conbin)
     ) tests (test, flaw));
 END $$;
 

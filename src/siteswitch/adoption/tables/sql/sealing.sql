@@ -134,8 +134,9 @@ END $$;
 
 -- False if a row has a higher version already. Until `seal_rows`, one note of a change keeps the fence shut.
 CREATE FUNCTION add_revisions(first bigint, parts integer, proof bigint) RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER
-WITH SETTINGS SET siteswitch.committing = on AS $$
+WITH SETTINGS AS $$
 DECLARE
+    usual text[] := swap_settings('{{siteswitch.committing, on}}');
     arrivals revisions[];
     kinds text[];
     removed text[];
@@ -149,6 +150,7 @@ BEGIN
         RAISE EXCEPTION 'siteswitch cannot seal this transaction: it is SERIALIZABLE, or has changed more rows';
     END IF;
     IF NOT add_rows(arrivals) THEN
+        PERFORM swap_settings(usual);
         RETURN false;
     END IF;
     WITH done AS (DELETE FROM pending WHERE xid = pg_current_xact_id() AND what = 'changed' RETURNING kind, name)
@@ -156,6 +158,7 @@ BEGIN
     INSERT INTO pending SELECT 'removed', unnest(removed) UNION ALL SELECT 'changed', kinds[1];
     -- A client that freezes now must not keep these heads locked, or the site could never follow another writer.
     SET LOCAL idle_in_transaction_session_timeout = '15s';
+    PERFORM swap_settings(usual);
     RETURN true;
 END $$;
 

@@ -51,7 +51,8 @@ BEGIN
         WITH own AS MATERIALIZED (
             SELECT kind, q.name, q.sequence
             FROM unnest(used || altered) u, LATERAL (SELECT * FROM sequences WHERE sequence = u OFFSET 0) q
-            JOIN adopted USING (relation) WHERE enforced)
+            JOIN adopted USING (relation) WHERE enforced
+            UNION ALL SELECT 'loose sequences', name, sequence FROM loose_sequences WHERE sequence = ANY (used || altered))
         SELECT coalesce(jsonb_object_agg(kind, numbers), '{}') FROM (
             SELECT kind, jsonb_object_agg(name, CASE WHEN sequence = ANY (altered) THEN last_number(sequence) END) AS numbers
             FROM own GROUP BY kind) kinds);
@@ -63,8 +64,11 @@ CREATE FUNCTION present_numbers(wanted jsonb) RETURNS jsonb LANGUAGE plpgsql WIT
 BEGIN
     RETURN (
         WITH own AS MATERIALIZED (
-            SELECT kind, q.name, q.sequence FROM adopted a, LATERAL (SELECT * FROM sequences WHERE relation = a.relation OFFSET 0) q
-            WHERE enforced AND (wanted IS NULL OR wanted ? kind) AND CASE WHEN wanted IS NOT NULL THEN wanted->kind ? q.name
+            SELECT kind, q.name, q.sequence FROM (
+                SELECT kind, s.name, s.sequence FROM adopted a, LATERAL (SELECT * FROM sequences WHERE relation = a.relation OFFSET 0) s
+                WHERE enforced AND (wanted IS NULL OR wanted ? kind)
+                UNION ALL SELECT 'loose sequences', name, sequence FROM loose_sequences) q
+            WHERE CASE WHEN wanted IS NOT NULL THEN wanted->kind ? q.name
                 ELSE q.sequence NOT IN (SELECT relation FROM pg_locks WHERE (locktype, mode) = ('relation', 'AccessExclusiveLock')) END)
         SELECT coalesce(jsonb_object_agg(kind, numbers), '{}') FROM (
             SELECT kind, jsonb_object_agg(name, coalesce((wanted->kind->>name)::bigint, last_number(sequence))) AS numbers
@@ -134,31 +138,51 @@ BEGIN
                   AND NOT deleted ORDER BY version + 0 DESC LIMIT 1) newest (data),
          unnest(own) s, CAST(data->'numbers'->>s.name AS bigint) number
     WHERE own <> '{}' AND number IS NOT NULL GROUP BY s.sequence;
+    IF EXISTS (SELECT FROM loose) THEN
+        PERFORM take_loose_numbers(jsonb_object_agg(key, highest)) FROM (
+            SELECT n.key, max(value::bigint) AS highest FROM unnest(names) r (name),
+                 LATERAL (SELECT data FROM revisions WHERE key = key_of(of_kind, r.name) AND NOT deleted
+                          ORDER BY version + 0 DESC LIMIT 1) newest,
+                 jsonb_each_text(CASE WHEN position('"": {' IN data) > 0 THEN convert_from(data, 'UTF8')::jsonb->'numbers'->'' END) n
+            GROUP BY n.key) carried HAVING count(*) > 0;
+    END IF;
 END $$;
 
--- Puts right each of the table's sequences that has the wrong parity or has been set back. One that is about to reach keys
--- which are taken, by rows or tombstones, passes them. It runs in the application's sessions, so it draws no number.
--- Changing an increment locks the sequence, which could deadlock an application's commit, so `lockable` says where it may.
+-- Puts right a sequence that has the wrong parity or has been set back. It runs in the application's sessions, so it draws no
+-- number. Changing an increment locks the sequence, which could deadlock an application's commit, so `lockable` says whether it
+-- may. Returns the next number, or null if it has had to leave the sequence as it is.
+CREATE FUNCTION mend_sequence(sequence regclass, parity integer, lockable boolean) RETURNS numeric LANGUAGE plpgsql AS $$
+DECLARE
+    s pg_sequence := (SELECT q FROM pg_sequence q WHERE seqrelid = sequence);
+    highest bigint := highest_drawn(sequence);
+    upcoming numeric;
+BEGIN
+    IF (s.seqincrement, s.seqcache) <> (2, 1) THEN
+        IF lockable IS NOT TRUE THEN
+            RETURN NULL;
+        END IF;
+        EXECUTE format('ALTER SEQUENCE %s INCREMENT BY 2 CACHE 1', sequence);
+    END IF;
+    upcoming := next_number(sequence);
+    IF abs(upcoming % 2) <> parity OR upcoming <= highest AND highest < s.seqmax - 1 THEN
+        PERFORM set_number(sequence, highest, parity, sound => false);
+        upcoming := next_number(sequence);
+    END IF;
+    RETURN upcoming;
+END $$;
+
+-- The same for each of the table's. One that is about to reach keys which are taken, by rows or tombstones, passes them.
 CREATE FUNCTION mend_sequences(a adopted, lockable regclass[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     s record;
-    highest bigint;
     upcoming numeric;
     taken bigint;
     passed bigint;
 BEGIN
     FOR s IN SELECT * FROM sequences WHERE relation = a.relation LOOP
-        IF (s.increment, s.cached) <> (2, 1) THEN
-            -- `adopt --remove` may just have set it back.
-            CONTINUE WHEN (s.sequence = ANY (lockable)) IS NOT TRUE OR relation_of(a.kind) IS NULL;
-            EXECUTE format('ALTER SEQUENCE %s INCREMENT BY 2 CACHE 1', s.sequence);
-        END IF;
-        highest := highest_drawn(s.sequence);
-        upcoming := next_number(s.sequence);
-        IF abs(upcoming % 2) <> a.parity OR upcoming <= highest AND highest < s.most - 1 THEN
-            PERFORM set_number(s.sequence, highest, a.parity, sound => false);
-            upcoming := next_number(s.sequence);
-        END IF;
+        -- `adopt --remove` may just have set it back.
+        upcoming := mend_sequence(s.sequence, a.parity, s.sequence = ANY (lockable) AND relation_of(a.kind) IS NOT NULL);
+        CONTINUE WHEN upcoming IS NULL;
         passed := NULL;
         WHILE s.is_key LOOP
             SELECT n INTO taken FROM generate_series(upcoming + 15, upcoming, -1) n,
@@ -188,9 +212,12 @@ END $$;
 CREATE FUNCTION all_numbers() RETURNS jsonb LANGUAGE plpgsql WITH SETTINGS AS $$
 BEGIN
     PERFORM note_positions(relation) FROM adopted, fence WHERE enforced AND writable;
-    RETURN (SELECT jsonb_object_agg(kind, (SELECT jsonb_object_agg(name, highest_drawn(sequence))
-                                           FROM sequences WHERE relation = a.relation))
-            FROM adopted a WHERE enforced);
+    PERFORM note_drawn(sequence, last_number(sequence)) FROM loose_sequences, fence WHERE writable;
+    RETURN (SELECT jsonb_object_agg(kind, numbers) FROM (
+        SELECT kind, (SELECT jsonb_object_agg(name, highest_drawn(sequence)) FROM sequences WHERE relation = a.relation)
+        FROM adopted a WHERE enforced
+        UNION ALL SELECT 'loose sequences', jsonb_object_agg(name, highest_drawn(sequence)) FROM loose_sequences HAVING count(*) > 0
+    ) kinds (kind, numbers));
 END $$;
 
 -- Raises the sequences above what `all_numbers` gave at the other site.
@@ -200,4 +227,5 @@ BEGIN
     FROM adopted a, LATERAL (SELECT *, (numbers->kind->>name)::bigint AS reached
                              FROM sequences WHERE relation = a.relation OFFSET 0) q
     WHERE enforced AND reached IS NOT NULL;
+    PERFORM take_loose_numbers(numbers->'loose sequences');
 END $$;

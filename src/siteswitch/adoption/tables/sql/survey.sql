@@ -13,7 +13,9 @@ SELECT name, t.oid,
         SELECT DISTINCT format('a grant of %s%s to %s', privilege_type, part, coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC'))
         FROM (SELECT '', t.relacl UNION ALL SELECT ' on ' || attname::text COLLATE "default", attacl FROM pg_attribute
               WHERE attrelid = t.oid AND NOT attisdropped) parts (part, rights), aclexplode(rights)
-        WHERE grantee <> t.relowner AND pg_get_userbyid(grantee) <> current_user) AS definition,
+        WHERE grantee <> t.relowner AND pg_get_userbyid(grantee) <> current_user
+          AND privilege_type <> 'MAINTAIN')  -- It shows no row, and PostgreSQL 16 lacks it.
+        AS definition,
     ARRAY(SELECT concat_ws(' ', attname, format_type(atttypid, atttypmod), CASE WHEN attnotnull THEN 'not null' END,
                            (SELECT 'of ' || string_agg(quote_literal(enumlabel), ', ' ORDER BY enumsortorder)
                             FROM pg_enum WHERE enumtypid = atttypid),
@@ -28,6 +30,9 @@ SELECT name, t.oid,
     ARRAY(SELECT c.name FROM pg_constraint JOIN tables c ON c.oid = conrelid
           WHERE confrelid = t.oid AND conparentid = 0 AND (confdeltype IN ('c', 'n', 'd') OR confupdtype IN ('c', 'n', 'd')))
         AS cascades,
+    ARRAY(SELECT d.refobjid FROM pg_attrdef a JOIN pg_depend d ON (d.classid, d.objid) = (a.tableoid, a.oid)
+          JOIN pg_sequence ON seqrelid = d.refobjid WHERE adrelid = t.oid AND seqrelid NOT IN (SELECT objid FROM owned)) AS draws_on,
+    relpersistence = 'u' AS is_unlogged,
     ARRAY(SELECT problem FROM (VALUES
         (NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = t.oid AND contype = 'p'),
          'has no primary key. Run `adopt --add-keys`, or leave the table out.'),
@@ -59,15 +64,18 @@ SELECT name, t.oid,
                      NOT has_schema_privilege(relowner, object.schema::regnamespace, 'USAGE')
                      OR used.refclassid = 'pg_proc'::regclass AND NOT has_function_privilege(relowner, used.refobjid, 'EXECUTE') END),
          'has a function or a type that its owner may not use. Grant the owner EXECUTE on the function, and USAGE on the schema.'),
-        (relpersistence = 'u', 'is unlogged, so a crash empties it. Set it LOGGED, or leave it out.'),
+        (relpersistence = 'u' AND EXISTS (
+            SELECT FROM pg_trigger WHERE (tgrelid, tgname) = (t.oid, 'siteswitch_insert') AND position('\000t\000'::bytea IN tgargs) > 0),
+         'has been made unlogged, so a crash would empty it. Set it LOGGED.'),
         (EXISTS (SELECT FROM pg_constraint WHERE conrelid = t.oid
-                 AND (contype = 'x' AND condeferrable OR contype = 'f' AND conperiod)),
+                 AND (contype = 'x' AND condeferrable OR contype = 'f' AND to_jsonb(pg_constraint) @> '{"conperiod": true}')),
          'has a deferrable exclusion constraint or a temporal foreign key, which a repair cannot check.'),
         (EXISTS (SELECT FROM owned WHERE refobjid = t.oid AND (seqincrement NOT IN (1, 2) OR seqcycle)),
          'has a sequence that cycles or does not count up by 1. Change it, since each site takes every other number.'),
         (EXISTS (SELECT FROM pg_attrdef a JOIN pg_depend d ON (d.classid, d.objid) = (a.tableoid, a.oid)
                  JOIN pg_sequence s ON s.seqrelid = d.refobjid
-                 WHERE adrelid = t.oid AND seqrelid NOT IN (SELECT objid FROM owned WHERE refobjid = t.oid)),
-         'draws on a sequence that it does not own. Run ALTER SEQUENCE ... OWNED BY its column.')
-    ) AS checks (failed, problem) WHERE failed) AS problems
+                 WHERE adrelid = t.oid AND seqrelid IN (SELECT objid FROM owned WHERE refobjid <> t.oid)),
+         'draws on a sequence that another table owns. Run ALTER SEQUENCE ... OWNED BY NONE.')
+    ) AS checks (failed, problem) WHERE failed
+        UNION ALL SELECT * FROM THE EXPOSURE e (exposure) WHERE exposure IS NOT NULL) AS problems
 FROM tables t ORDER BY name

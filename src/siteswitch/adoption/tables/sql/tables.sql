@@ -57,6 +57,8 @@ CREATE INDEX ON drawn (sequence, number);
 --   confined           code runs as the role `kind`, within `name` other such calls
 --   copying            `adopt` carries rows that it has not changed
 --   fitting            the harness itself is changing the kind's table
+--   measured, refused  see `observe`
+--   truncated          see truncating.sql
 --   notes, numbers     `name` has the JSON that the transaction's rows will carry; so it does for `settings`
 --   tried              the application ran a DELETE, whether or not a row matched
 --   watch              its trigger runs `finish`
@@ -129,6 +131,25 @@ CREATE TABLE bypasses (
     PRIMARY KEY (kind, operation, username, application, pid)
 );
 
+-- Gives the transaction these settings, and returns those that it had, for the caller to put back. An error does that by itself.
+-- A function's own SET clause would need a grant on each parameter, which a managed service's role cannot give.
+-- Without the right to `deadlock_timeout`, the harness gives way by its `lock_timeout` alone.
+CREATE FUNCTION swap_settings(settings text[]) RETURNS text[] LANGUAGE plpgsql AS $$
+DECLARE
+    setting text[];
+    earlier text[];
+BEGIN
+    FOREACH setting SLICE 1 IN ARRAY settings LOOP
+        earlier := earlier || ARRAY[[setting[1], coalesce(current_setting(setting[1], true), '')]];
+        IF setting[1] = 'session_replication_role' THEN  -- Some services allow only this statement.
+            EXECUTE format('SET LOCAL session_replication_role = %L', setting[2]);
+        ELSIF setting[1] <> 'deadlock_timeout' OR has_parameter_privilege('deadlock_timeout', 'SET') THEN
+            PERFORM set_config(setting[1], setting[2], true);
+        END IF;
+    END LOOP;
+    RETURN earlier;
+END $$;
+
 CREATE FUNCTION key_of(kind text, name text) RETURNS bytea LANGUAGE sql STABLE
 RETURN convert_to(kind, 'UTF8') || '\x00'::bytea || convert_to(name, 'UTF8');
 
@@ -150,6 +171,10 @@ CREATE VIEW generated_columns AS
 SELECT adrelid::regclass AS relation, attname::text AS name, format_type(atttypid, atttypmod) AS type,
        attgenerated = 's' AS stored, adbin AS expression
 FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) WHERE attgenerated <> '';
+
+-- Only PostgreSQL 18 has the column, and no constraint that it does not enforce is valid.
+CREATE FUNCTION is_enforced(c pg_constraint) RETURNS boolean LANGUAGE sql STABLE
+RETURN c.convalidated OR NOT to_jsonb(c) @> '{"conenforced": false}';
 
 CREATE FUNCTION base_type(type oid) RETURNS oid LANGUAGE plpgsql STABLE AS $$
 BEGIN

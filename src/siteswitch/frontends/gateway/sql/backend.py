@@ -42,6 +42,14 @@ _SUCCESSES = b"Cs"
 _CUT_SHORT = wire.Fatal("08007", "The session ended after a commit, and before its answer was complete.").reply
 
 
+def _end_of_rows(data: bytes, at: int) -> int:
+    """Of the whole ones that begin there."""
+    length, size_at = len(data), wire.int32_at
+    while at + 5 <= length and data[at] == wire.ROW and at + 5 <= (end := at + 1 + size_at(data, at + 1)[0]) <= length:
+        at = end
+    return at
+
+
 class Backend:
     def __init__(self) -> None:
         self.to_server: list[bytes] = []
@@ -154,8 +162,11 @@ class Backend:
                 raise ConnectionError("The server does not speak PostgreSQL's protocol.")
             if at + size > length:
                 return self._begin(data[at:], size)
-            self._route(data[at : at + size])
-            at += size
+            end = at + size
+            if data[at] == wire.ROW and self.due and isinstance(self.due[0][1], Client):
+                end = _end_of_rows(data, end)  # They go where the first does, so they pass as one reply.
+            self._route(data[at:end])
+            at = end
         return None
 
     def _begin(self, piece: bytes, size: int) -> None:

@@ -108,9 +108,10 @@ BEGIN
             (r.version, r.stage, r.finding, r.state, r.packed, r.moved)
         FROM (SELECT DISTINCT key, operation FROM unnest(changed)) c, LATERAL (
             SELECT * FROM records WHERE (key, operation) = (c.key, c.operation)
-            ORDER BY prominence(finding, state) DESC, version DESC LIMIT 1) r
+            ORDER BY prominence(finding, state) DESC, version DESC LIMIT 1) r,
+            LATERAL (SELECT e FROM findings e WHERE (e.key, e.operation) = (c.key, c.operation) OFFSET 0) earlier (was)
         WHERE (f.key, f.operation) = (c.key, c.operation) AND (f.version, f.stage, f.moved) <> (r.version, r.stage, r.moved)
-        RETURNING old AS was, new AS is_now
+        RETURNING was, f AS is_now
     )
     SELECT tallies || ARRAY(
         SELECT ((was).operation, (was).finding, (was).state, -1, -(was).moved::integer)::counts FROM shown

@@ -11,5 +11,6 @@ WITH held AS MATERIALIZED (
       AND (a.wait_event = 'SyncRep' OR a.wait_event_type IN ('IO', 'LWLock')) IS NOT TRUE
       AND NOT (classid = 21335 AND objid IN ((-20)::oid, (-22)::oid) AND EXISTS (
           SELECT FROM pg_trigger JOIN pg_class c ON c.oid = tgrelid
-          WHERE tgname = 'siteswitch_insert' AND relpersistence = 'p' AND has_table_privilege(a.usesysid, c.oid, 'UPDATE, DELETE, MAINTAIN'))))
+          WHERE tgname = 'siteswitch_insert' AND relpersistence = 'p' AND has_table_privilege(
+              a.usesysid, c.oid, concat('UPDATE, DELETE', CASE WHEN current_setting('server_version_num') >= '17' THEN ', MAINTAIN' END)))))
 SELECT usename FROM intruders WHERE pg_terminate_backend(pid)
