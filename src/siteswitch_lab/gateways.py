@@ -38,12 +38,14 @@ def settings(lab: Lab, caches: dict[str, str] | None = None) -> str:
 
 
 @contextmanager
-def serving(lab: Lab, site: str, config: Path, *, tls: bool = False) -> Iterator["subprocess.Popen[bytes]"]:
+def serving(
+    lab: Lab, site: str, config: Path, *, tls: bool = False, workers: int = 1
+) -> Iterator["subprocess.Popen[bytes]"]:
     """It raises at the end if the gateway has failed in any way."""
     host, log = host_of(lab, site), lab.log(f"gateway-{site}")
     command = [sys.executable, "-m", "siteswitch", "-c", str(config), "gateway", f"--site={site}"]
     command += [f"--sql={host}:{SQL_PORT}", f"--migrations={host}:{MIGRATIONS_PORT}"]
-    command += [f"--s3={host}:{S3_PORT}", f"--http={host}:{HTTP_PORT}"]
+    command += [f"--s3={host}:{S3_PORT}", f"--http={host}:{HTTP_PORT}", f"--workers={workers}"]
     command += [f"--cert-file={lab.folder.cert_file}", f"--key-file={lab.folder.key_file}"] if tls else []
     with log.open("ab") as output, subprocess.Popen(command, stderr=output) as process:
         try:

@@ -79,6 +79,7 @@ def guard(session: Session, site: str, listen: str, plain: bool) -> None:
 @click.option("--http", metavar="HOST:PORT", help="Where to serve /readable, /writable and /metrics.")
 @click.option("--cert-file", type=Path, help="Require TLS even on loopback, and use this in place of `tls.cert_file`.")
 @click.option("--key-file", type=Path, help="That certificate's key.")
+@click.option("--workers", type=click.IntRange(1, 256), default=1, help="Processes that serve SQL. Each uses one core.")
 @with_session
 def gateway(
     session: Session,
@@ -89,6 +90,7 @@ def gateway(
     http: str | None,
     cert_file: Path | None,
     key_file: Path | None,
+    workers: int,
 ) -> None:
     """Serve the adopted database and the files to an unchanged application, as PostgreSQL and S3 would."""
     if key_file and not cert_file:
@@ -96,12 +98,9 @@ def gateway(
     from siteswitch.frontends.gateway.process import Addresses, run
 
     certificate = Tls(session.config.tls.ca_file, cert_file, key_file) if cert_file else None
-    run(
-        session.config,
-        session.site("--site", site),
-        Addresses(sql or (None if s3 else _SQL), s3, migrations, http),
-        certificate,
-    )
+    addresses = Addresses(sql or (None if s3 else _SQL), s3, migrations, http)
+    if not run(session.config, session.site("--site", site), addresses, certificate, workers if addresses.sql else 1):
+        raise click.ClickException("One of the gateway's workers has failed, so the others have stopped.")
 
 
 @click.command(

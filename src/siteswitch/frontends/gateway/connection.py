@@ -53,8 +53,8 @@ class Connection:
     def __init__(self, host: Callable[[End], Host]) -> None:
         """`host` is given the end that it is to connect to the server."""
         self.server = End(lambda data: self.session.from_server(data), lambda: self.session.lose_server(), self.act)
-        self._host = host(self.server)
-        self.session: Session = Session(self._host)
+        self.host = host(self.server)
+        self.session: Session = Session(self.host)
         self.client = End(self.session.from_client, self.session.lose_client, self.act)
         self.ended: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._errand: asyncio.Task[None] | None = None
@@ -82,7 +82,7 @@ class Connection:
 
     def leave_if_deposed(self) -> None:
         """A server that was replaced for its silence may never send what it owes."""
-        if self.server.transport and self.session.channel.backend.due and self._host.is_deposed():
+        if self.server.transport and self.session.channel.backend.due and self.host.is_deposed():
             self.server.transport.abort()
 
     def hang_up(self) -> None:

@@ -47,11 +47,15 @@ class Guarded:
 
     async def cancel(self, packet: bytes) -> None:
         """A client may wait for the server to hang up, so that the cancel cannot hit its next statement."""
-        closed = asyncio.Event()
+        listener, closed = self._listener, asyncio.Event()
+        if listener.workers and not listener.named_by(packet):
+            with suppress(OSError):
+                await asyncio.wait_for(listener.workers.ask_to_cancel(packet), 2 * _CANCELLING_S)
+            return
         with suppress(OSError):
             transport = await database.connect(self._url, lambda: End(lambda _: None, closed.set, lambda: None))
             try:
-                if not self._listener.is_committing(packet[8:]):
+                if not ((named := listener.named_by(packet)) and named.session.channel.committing):
                     transport.write(packet)
                     await asyncio.wait_for(closed.wait(), _CANCELLING_S)
             finally:

@@ -16,6 +16,7 @@ from siteswitch.frontends.gateway.logins import Logins
 from siteswitch.frontends.gateway.sql.host import Host
 from siteswitch.frontends.gateway.sql.login import CANCEL_CODE
 from siteswitch.frontends.gateway.sql.wire import Fatal
+from siteswitch.frontends.gateway.workers import Workers
 from siteswitch.guard.guard import CLOSING_S
 from siteswitch.protocol.ways_in import WaysIn
 from siteswitch.runtime import clock
@@ -33,16 +34,25 @@ _LOOK_S = 0.5
 
 class Listener:
     def __init__(
-        self, listening: socket.socket, tls: ssl.SSLContext | None, host: Callable[["Listener", End], Host]
+        self,
+        listening: socket.socket | None,
+        tls: ssl.SSLContext | None,
+        host: Callable[["Listener", End], Host],
+        workers: Workers | None = None,
     ) -> None:
-        """With `tls`, no client may log in without it."""
+        """With `tls`, no client may log in without it. Of several `workers`, only the first is `listening`."""
+        self.workers = workers
         self.tls, self._listening, self._host = tls, listening, partial(host, self)
         self.connections: dict[Connection, float] = {}
         """Each with when it was made."""
         self._logins = Logins()
         self._tasks = Tasks()
-        listening.setblocking(False)
         self._accepting = self._tasks.spawn(self._accept())
+        if workers:
+            workers.receive(
+                lambda link: self._tasks.spawn(self._welcome(link)),
+                lambda packet, link: self._tasks.spawn(self._cancel_for_another(packet, link)),
+            )
         self._tasks.spawn(repeat("leaving a deposed primary", self._leave_deposed, _LOOK_S))
 
     async def _leave_deposed(self) -> None:
@@ -59,15 +69,22 @@ class Listener:
         if role := connection.session.channel.backend.settings.get(b"session_authorization"):
             self._logins.note(role.decode(errors="replace"), made_at)
 
-    def is_committing(self, cancel_key: bytes) -> bool:
-        sessions = (connection.session for connection in self.connections)
-        return any(session.channel.committing and session.cancel_key == cancel_key for session in sessions)
+    def named_by(self, cancel: bytes) -> Connection | None:
+        return next((one for one in self.connections if one.session.cancel_key == cancel[8:]), None)
+
+    async def _cancel_for_another(self, packet: bytes, waiting: socket.socket) -> None:
+        with waiting:
+            if connection := self.named_by(packet):
+                await connection.host.cancel(packet)
 
     async def close(self) -> None:
         """Statements get a moment to end, and commits as long as the guard would give them."""
         self._tasks.cancel()
+        if self.workers:
+            self.workers.stop_receiving()
         await asyncio.wait([self._accepting])
-        self._listening.close()
+        if self._listening:
+            self._listening.close()
         for connection in self.connections:
             connection.session.stop()
             connection.act()
@@ -79,14 +96,16 @@ class Listener:
                     connection.hang_up()
 
     async def _accept(self) -> None:
-        while True:
+        while self._listening:
+            self._listening.setblocking(False)
             try:
                 link, _ = await asyncio.get_running_loop().sock_accept(self._listening)
             except OSError as error:
                 log.warning("cannot accept a client: %s", error)
                 await asyncio.sleep(0.1)
             else:
-                self._tasks.spawn(self._welcome(link))
+                if not (self.workers and self.workers.deal(link)):
+                    self._tasks.spawn(self._welcome(link))
 
     async def _welcome(self, link: socket.socket) -> None:
         loop = asyncio.get_running_loop()

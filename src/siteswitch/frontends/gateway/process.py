@@ -1,4 +1,4 @@
-"""Runs one gateway, with one guard."""
+"""Runs one gateway, with one guard in each of its processes."""
 
 import asyncio
 import gc
@@ -11,7 +11,7 @@ import ssl
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import AsyncExitStack, asynccontextmanager
 from functools import partial
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import uvloop
 from aiohttp import web
@@ -25,6 +25,7 @@ from siteswitch.frontends.gateway.migrations import Drafting
 from siteswitch.frontends.gateway.s3.operations import Operations
 from siteswitch.frontends.gateway.s3.service import Service
 from siteswitch.frontends.gateway.s3.signatures import Signatures
+from siteswitch.frontends.gateway.workers import Workers
 from siteswitch.frontends.http.problems import Problem
 from siteswitch.frontends.http.server import Front
 from siteswitch.guard import Guard, WrongSite
@@ -51,18 +52,35 @@ class Addresses(NamedTuple):
     http: str | None = None
 
 
-def run(config: Config, site: str, addresses: Addresses, certificate: Tls | None) -> None:
-    """Until SIGINT or SIGTERM. SQL and S3 need TLS if there is a `certificate`, or on any but a loopback address."""
+def run(config: Config, site: str, addresses: Addresses, certificate: Tls | None, count: int = 1) -> bool:
+    """Until SIGINT or SIGTERM. SQL and S3 need TLS if there is a `certificate`, or on any but a loopback address.
+
+    So many processes serve SQL, and the first of them all the rest. False if another has failed.
+    """
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(name)s: %(message)s")
-    uvloop.run(_serve(config, site, addresses, certificate))
+    if count == 1:
+        uvloop.run(_serve(config, site, addresses, certificate, None))
+        return True
+    workers = Workers(count)
+    return workers.run(lambda: uvloop.run(_serve(config, site, addresses, certificate, workers)))
 
 
-async def _serve(config: Config, name: str, addresses: Addresses, certificate: Tls | None) -> None:
+async def _serve(
+    config: Config, name: str, addresses: Addresses, certificate: Tls | None, workers: Workers | None
+) -> None:
+    def tls_for(host: str) -> ssl.SSLContext | None:
+        is_plain = ipaddress.ip_address(host).is_loopback and not certificate
+        return None if is_plain else server_tls(certificate or config.tls)
+
     def listen(what: str, address: str) -> tuple[socket.socket, ssl.SSLContext | None]:
         listening = stack.enter_context(_bind(address))
-        is_plain = ipaddress.ip_address(listening.getsockname()[0]).is_loopback and not certificate
-        log.info("serving %s on %s %s TLS, at %s", what, address, "without" if is_plain else "with", name)
-        return listening, None if is_plain else server_tls(certificate or config.tls)
+        tls = tls_for(listening.getsockname()[0])
+        log.info("serving %s on %s %s TLS, at %s", what, address, "with" if tls else "without", name)
+        return listening, tls
+
+    def serve_sql(listener: Listener) -> None:
+        stack.push_async_callback(listener.close)
+        guard.health.logins.append(listener.ways_in)
 
     async def serve_http(answer: _Answer, listening: socket.socket, tls: ssl.SSLContext | None = None) -> None:
         server = web.Server(
@@ -76,23 +94,29 @@ async def _serve(config: Config, name: str, addresses: Addresses, certificate: T
     for number in (signal.SIGINT, signal.SIGTERM):
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
     reload_on_hangup(config)
+    is_first = not (workers and workers.number)
+    if workers:
+        workers.watch(stop)
+    if not is_first:
+        addresses = Addresses(addresses.sql)
     async with _guarding(config, name) as (site, tables, guard), AsyncExitStack() as stack:
         guard.health.watch()
         if addresses.s3:
             ON_HANGUP.append((signatures := Signatures(config)).take_in)
             await serve_http(Service(Operations(site, guard), signatures).answer, *listen("S3", addresses.s3))
             guard.health.fronts.add("S3 gateway")
-        for what, address, host in (("SQL", addresses.sql, Guarded), ("migrations", addresses.migrations, Drafting)):
-            if address:
-                listener = Listener(*listen(what, address), partial(host, guard, tables.database))
-                stack.push_async_callback(listener.close)
-                guard.health.logins.append(listener.ways_in)
         if addresses.sql:
+            listening, tls = listen("SQL", addresses.sql) if is_first else (None, tls_for(_found(addresses.sql)[1][0]))
+            serve_sql(Listener(listening, tls, partial(Guarded, guard, tables.database), workers))
             guard.health.fronts.add("SQL gateway")
+        if addresses.migrations:
+            serve_sql(Listener(*listen("migrations", addresses.migrations), partial(Drafting, guard, tables.database)))
         if addresses.http:
             await serve_http(_Probes(guard, name).answer, _bind(addresses.http))
         gc.freeze()
         await stop.wait()
+        if workers:
+            workers.dismiss()
 
 
 @asynccontextmanager
@@ -109,9 +133,14 @@ async def _guarding(config: Config, name: str) -> AsyncIterator[tuple[Site, Tabl
             await guard.stop_reading()
 
 
+def _found(address: str) -> tuple[socket.AddressFamily, Any]:
+    family, _, _, _, found = socket.getaddrinfo(*split_address(address), type=socket.SOCK_STREAM)[0]
+    return family, found
+
+
 def _bind(address: str) -> socket.socket:
     try:
-        family, _, _, _, found = socket.getaddrinfo(*split_address(address), type=socket.SOCK_STREAM)[0]
+        family, found = _found(address)
         return socket.create_server(found, family=family, backlog=_BACKLOG)
     except (OSError, ValueError) as error:
         raise ConfigError(f"Cannot listen on {address}: {error}.") from error

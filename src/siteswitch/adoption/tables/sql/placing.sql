@@ -82,10 +82,11 @@ BEGIN
             PERFORM change_table('DELETE FROM ', of, ' t USING unnest($1) s (name) WHERE ' || matching, part.names, NULL);
             CONTINUE;
         END IF;
-        -- The MERGE of PostgreSQL 16 takes no view, and so could not be confined.
+        -- The MERGE of PostgreSQL 16 takes no view, and so could not be confined. NOT IN would be quadratic beyond `work_mem`.
         SELECT string_agg(format('%I = %s', name, value), ', ') FILTER (WHERE updatable AND given AND (part.unchanged ? name) IS NOT TRUE),
                format(' (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM unnest($1, $2) s (name, image)
-                       WHERE s.name NOT IN (TABLE siteswitch_found) RETURNING NULL::text, NULL::jsonb',
+                       WHERE NOT (SELECT coalesce(jsonb_object_agg(name, true), ''{}'') FROM siteswitch_found) ? s.name
+                       RETURNING NULL::text, NULL::jsonb',
                       string_agg(quote_ident(name), ', ') FILTER (WHERE given OR atthasmissing),
                       string_agg(value, ', ') FILTER (WHERE given OR atthasmissing)),
                NOT bool_and(given OR atthasmissing)
