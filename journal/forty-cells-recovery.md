@@ -46,3 +46,13 @@ A cell's share of Cassandra was 40 looks at a time, one page after another, and 
 [Copying unseen](variants/unseen-copies.patch) what the last look found mostly absent gave 4.6 s for those 6.1. An independent check showed that the watermark then passes a body that is there and garbled, since a plain put does not replace one. So we left it out.
 
 **The roofline.** The old site's Cassandra took 39 cores in the rejoin and 22 without it, with 43 idle. So those machines could copy about three times as fast at best.
+
+## One cell
+
+We profiled `bench emergency` once, with 39,000 keys, at a load average over 100.
+
+| Work | Found | The change |
+| --- | --- | --- |
+| The report | Python's profile is flat: 4 s in three processes, and no function of the harness over 0.1. PostgreSQL took 8 s, the live writes included. | A page whose lines are all new skips the search for each key's foremost finding. Recording 57,000 lines takes the server 1.7 to 2.2 s for 2.3 to 2.9, in nine alternating pairs. |
+| Its export | By reading: each page was grouped, merged and encoded line by line in Python, and the writes were counted twice. | Those steps are skipped where they change nothing, and msgspec encodes. Not timed here. |
+| The repair | The two Cassandras took 75 s of CPU and the harness 23. Files were being stored from 1.6 s until the end, at 9.2. | None. [One Garage node](bulk-repair.md#rooflines) needs 6 to 7 s for the full run's files alone, so the target of 8 s leaves about a second for all else. |

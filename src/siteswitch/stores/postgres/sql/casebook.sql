@@ -141,6 +141,10 @@ BEGIN
     ON CONFLICT (key, operation, version) DO UPDATE SET (stage, finding, state, packed, change, moved) =
         (excluded.stage, excluded.finding, excluded.state, excluded.packed, excluded.change, false)
     WHERE r.stage < excluded.stage;
+    -- If each has added a line of its own, as in most pages of a report, every line shows its only record already.
+    IF (SELECT sum(lines) FROM unnest(tallies)) = cardinality(new_lines) THEN
+        new_lines := '{}';
+    END IF;
     PERFORM show_foremost(new_lines, tallies);
 END $$;
 
