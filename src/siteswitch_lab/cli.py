@@ -17,7 +17,7 @@ from siteswitch_lab import binaries, credentials
 from siteswitch_lab.errors import LabError, UsageError
 from siteswitch_lab.lab import Lab
 from siteswitch_lab.link.conditions import STORES
-from siteswitch_lab.plan import CARRY_VARIABLE, PLACES, POSTGRES_VARIABLE, REPLICATION_VARIABLE, SITES, WAYS
+from siteswitch_lab.plan import CARRY_VARIABLE, PLACES, POSTGRES_VARIABLE, REPLICATION_VARIABLE, WAYS
 from siteswitch_lab.scale import pack as packing
 from siteswitch_lab.scale.layout import RUNS, SPREAD, inventory
 
@@ -110,7 +110,7 @@ def _show(info: dict[str, Any]) -> None:
     for node in info["nodes"]:
         nodes.add_row(node["name"], node["address"], str(node["pid"] or "not running here"))
     console.print(nodes, "")
-    lines = {f"Lorewiki, {site}": info["sites"][site]["urls"][0] for site in SITES}
+    lines = {f"Lorewiki, {site}": info["sites"][site]["urls"][0] for site in info["sites"]}
     lines["Console"] = f"{info['console']}/#token={info['tokens']['operator']}"
     lines["Its authority"] = f"{info['ca_file']} (a browser warns until it trusts this)"
     if info["stores_only"]:
@@ -219,10 +219,10 @@ def down(folder: Path) -> None:
     Lab(folder).down()
 
 
-@_command(_FOLDER)
-def add_witness(folder: Path) -> None:
-    """Start a witness for a lab that has none. Then restart the other nodes one at a time, so that they use it."""
-    Lab(folder).add_witness()
+@_command(_FOLDER, click.argument("name"), click.option("--witness", is_flag=True, help="It has only keepers."))
+def add(folder: Path, name: str, witness: bool) -> None:
+    """Start one more place, with empty stores, and list it in every configuration. `place add` comes next."""
+    Lab(folder).add(name, witness)
 
 
 @_command(_FOLDER)
@@ -247,13 +247,14 @@ def _on_targets(method: Callable[..., None]) -> None:
 for _method in (
     *(Lab.kill, Lab.restart, Lab.pause, Lab.resume, Lab.start),
     *(Lab.wipe, Lab.fill, Lab.free, Lab.snapshot, Lab.restore),
+    *(Lab.upgrade, Lab.downgrade),
 ):
     _on_targets(_method)
 
 
 @_command(
     _FOLDER,
-    click.argument("places", metavar="PLACE PLACE", type=click.Choice(PLACES), nargs=2),
+    click.argument("places", metavar="PLACE PLACE", nargs=2),
     click.option("--one-way", is_flag=True, help="Drop only what the first place sends to the second."),
 )
 def cut(folder: Path, places: tuple[str, str], one_way: bool) -> None:

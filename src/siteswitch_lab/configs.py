@@ -118,7 +118,7 @@ def _config(folder: Folder, home: str | None, reader: Node | None = None) -> dic
         if node.role in HARNESS_ROLES:
             addresses = {"address": at(node), "http": at(node, "http")}
             places[node.place].setdefault(f"{node.role}s", {})[node.name] = addresses
-    for site in SITES:
+    for site in plan.sites:
         # There is no load balancer, so each web process redirects to its own counterpart, which spreads the load.
         web = plan.select(site, "web")
         places[site]["url"] = f"http://{web[reader.index % len(web) if reader else 0].address}"

@@ -7,7 +7,7 @@ import msgspec
 from siteswitch_lab import configs, processes
 from siteswitch_lab.folder import Folder
 from siteswitch_lab.link import conditions, control
-from siteswitch_lab.plan import HARNESS_ROLES, SITES, Node
+from siteswitch_lab.plan import HARNESS_ROLES, Node
 
 
 def describe(folder: Folder) -> dict[str, Any]:
@@ -19,7 +19,7 @@ def describe(folder: Folder) -> dict[str, Any]:
         "console": f"https://{plan.select(role='controller')[0].at('http')}",
         "ca_file": str(folder.ca_file),
         "tokens": {role: folder.secret(role) for role in ("viewer", "operator")},
-        "sites": {site: _site(folder, site) for site in SITES},
+        "sites": {site: _site(folder, site) for site in plan.sites},
         "nodes": [_node(folder, node) for node in plan.nodes],
         "link": link | {"pid": processes.pid_of(folder, control.NAME)} if plan.block else None,
     }

@@ -10,13 +10,13 @@ from typing import Any, Self
 import msgspec
 
 from siteswitch import config
-from siteswitch_lab import configs, info, inventory, lifecycle, processes
+from siteswitch_lab import configs, info, inventory, lifecycle, processes, releases
 from siteswitch_lab.errors import LabError, UsageError
 from siteswitch_lab.folder import Folder
 from siteswitch_lab.link import control
 from siteswitch_lab.link.conditions import Conditions, Store
 from siteswitch_lab.nodes import Nodes
-from siteswitch_lab.plan import Node, Options
+from siteswitch_lab.plan import PRODUCT_ROLES, Node, Options
 
 
 class Lab:
@@ -53,8 +53,8 @@ class Lab:
     def down(self) -> None:
         lifecycle.down(self.folder)
 
-    def add_witness(self) -> None:
-        lifecycle.add_witness(self.folder)
+    def add(self, name: str, witness: bool = False) -> None:
+        lifecycle.add(self.folder, name, witness=witness)
 
     def __enter__(self) -> Self:
         return self
@@ -102,6 +102,20 @@ class Lab:
     def restart(self, *targets: str) -> None:
         """SIGTERM harness or web nodes, and start them again."""
         self._targets(targets).restart()
+
+    def upgrade(self, *targets: str) -> None:
+        """Restart harness or web nodes as a test build of the next release."""
+        self._restart_as(targets, next_release=True)
+
+    def downgrade(self, *targets: str) -> None:
+        """Restart them as this release again."""
+        self._restart_as(targets, next_release=False)
+
+    def _restart_as(self, targets: tuple[str, ...], *, next_release: bool) -> None:
+        nodes = [node for node in self.folder.plan.targets(*targets) if node.role in PRODUCT_ROLES]
+        for node in nodes:
+            releases.choose(self.folder, node.name, next_release=next_release)
+        Nodes(self.folder, nodes).restart()
 
     def kill(self, *targets: str) -> None:
         """SIGKILL nodes or whole places, all at once."""

@@ -18,7 +18,7 @@ from siteswitch_lab.link import control
 from siteswitch_lab.link.conditions import Conditions
 from siteswitch_lab.locks import locked
 from siteswitch_lab.nodes import Nodes
-from siteswitch_lab.plan import PRODUCT_ROLES, SITES, Node, Options, Plan, on_one_machine, with_witness
+from siteswitch_lab.plan import PRODUCT_ROLES, SITES, Node, Options, Plan, on_one_machine, with_place
 from siteswitch_lab.progress import console, step, timed
 from siteswitch_lab.servers import server_for
 from siteswitch_lab.servers.cassandra import Cassandra
@@ -79,17 +79,25 @@ def down(folder: Folder) -> None:
             Bookmark(server.disk / FILE_NAME).erase()
 
 
-def add_witness(folder: Folder) -> None:
-    """Start a witness, and name it in every configuration. Running processes learn of it when they are restarted."""
+def add(folder: Folder, name: str, *, witness: bool) -> None:
+    """Start a new place with empty stores, and list it in every configuration. Nothing else is restarted."""
     with locked(folder.path / "up.lock"):
-        plan = folder.plan
-        if plan.block is None or plan.options.witness:
-            raise UsageError("Only a lab on one machine that has no witness can be given one.")
-        control.stop(folder)  # It listens for the new place once it is started again.
-        folder.keep_plan(with_witness(plan))
-        credentials.certify(folder)
-        configs.write_all(folder)
-        Nodes(folder, folder.plan.select("witness")).start()
+        if folder.plan.block is None:
+            raise UsageError("Only a lab on one machine can be given another place.")
+        plan = with_place(folder.plan, name, free_block(), witness=witness)
+        if len(plan.sites) > 3 or len(plan.places) - len(plan.sites) > 2:
+            raise UsageError("A lab can be given one more site and one more witness.")
+        control.traffic(folder)  # It refuses if the lab is down.
+        folder.keep_plan(plan)
+        if plan.options.store_tls or plan.has_patroni(name):  # Only those check the addresses in a certificate.
+            credentials.certify(folder)
+        control.traffic(folder)  # The link listens for the new place by the time that it answers.
+        stores = Nodes(folder, [node for node in plan.select(name) if node.role not in PRODUCT_ROLES])
+        with step(f"Starting {name}"):
+            stores.start()
+            in_parallel(lambda server: server.settle(), stores.servers)
+            configs.write_all(folder)
+            Nodes(folder, plan.select(name)).start()
 
 
 def free_block() -> tuple[int, int]:

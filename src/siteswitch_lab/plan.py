@@ -1,6 +1,7 @@
-"""What a lab consists of: its nodes and their addresses. Once the lab is up, only a witness can be added."""
+"""What a lab consists of: its nodes and their addresses. Once the lab is up, only whole places can be added."""
 
 import os
+import re
 from collections import Counter
 from typing import Annotated, Literal
 
@@ -166,10 +167,16 @@ class Plan(Struct, frozen=True, kw_only=True):
     """(A, B) on one machine: nodes are at 127.A.B.*, and each place reaches the others at one of the next three."""
     here: str | None = None
     """On many machines, the host that this folder belongs to."""
+    added: dict[str, tuple[int, int]] = {}
+    """The places that came later. Each reaches the others at the second of three in a block of its own."""
 
     @property
     def places(self) -> list[str]:
-        return [place for place in PLACES if any(node.place == place for node in self.nodes)]
+        return [place for place in (*PLACES, *self.added) if any(node.place == place for node in self.nodes)]
+
+    @property
+    def sites(self) -> list[str]:
+        return [*SITES, *(place for place in self.added if self.select(place, "rows"))]
 
     @property
     def local(self) -> list[Node]:
@@ -195,7 +202,11 @@ class Plan(Struct, frozen=True, kw_only=True):
 
     def ring_of(self, site: str) -> list[Node]:
         """The Cassandra cluster that this site's nodes belong to."""
-        return self.select(None if self.stores_can_replicate else site, "content")
+        return [
+            node
+            for at in (SITES if self.stores_can_replicate and site in SITES else [site])
+            for node in self.select(at, "content")
+        ]
 
     def shard(self, site: str, shard: int) -> list[Node]:
         """The database nodes of one shard. Without Patroni, the first is the primary."""
@@ -232,7 +243,8 @@ class Plan(Struct, frozen=True, kw_only=True):
     def proxy_host(self, place: str, node: Node) -> str:
         if self.block is None:
             return node.host
-        return f"127.{self.block[0]}.{self.block[1] + 1 + PLACES.index(place)}.{node.host.rpartition('.')[2]}"
+        block, offset = (self.added[place], 2) if place in self.added else (self.block, 1 + PLACES.index(place))
+        return f"127.{block[0]}.{block[1] + offset}.{node.host.rpartition('.')[2]}"
 
     def targets(self, *names: str) -> list[Node]:
         """The nodes on this machine that have these names or are in these places."""
@@ -244,7 +256,7 @@ class Plan(Struct, frozen=True, kw_only=True):
 
 
 def peer_of(site: str) -> str:
-    return SITES[1 - SITES.index(site)]
+    return SITES[1] if site == SITES[0] else SITES[0]
 
 
 def cores() -> int:
@@ -290,9 +302,18 @@ def on_one_machine(options: Options, block: tuple[int, int]) -> Plan:
     return Plan(options=options, nodes=name_nodes(wanted), block=block)
 
 
-def with_witness(plan: Plan) -> Plan:
-    """The witness's addresses come last, so no other node moves."""
+def with_place(plan: Plan, name: str, block: tuple[int, int], *, witness: bool) -> Plan:
+    """It has as many nodes as the first site, or as many keepers. Its addresses come last, so no other node moves."""
     assert plan.block
-    options = replace(plan.options, witness=True)
-    nodes = on_one_machine(replace(options, web=len(plan.select(SITES[0], "web"))), plan.block).nodes
-    return replace(plan, options=options, nodes=nodes)
+    if name in (*plan.places, "clients") or not re.fullmatch("[a-z][a-z0-9-]{0,30}", name):
+        raise UsageError("Give the new place a name of small letters, digits and dashes that the lab has not used.")
+    if name == "witness" and not witness:
+        raise UsageError("Only a witness can have that name.")
+    roles = [node.role for node in plan.select(SITES[0], "keeper" if witness else None)]
+    if (first := len(plan.nodes)) + len(roles) > _NODES_PER_BLOCK:
+        raise UsageError(f"A lab on one machine has at most {_NODES_PER_BLOCK} nodes.")
+    hosts = (f"127.{plan.block[0]}.{plan.block[1]}.{2 + first + number}" for number in range(len(roles)))
+    nodes = name_nodes([(name, role, host) for role, host in zip(roles, hosts, strict=True)])
+    options = replace(plan.options, witness=plan.options.witness or name == "witness")
+    added = plan.added if name in PLACES else plan.added | {name: block}
+    return replace(plan, options=options, nodes=[*plan.nodes, *nodes], added=added)

@@ -12,6 +12,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from siteswitch.config import Node
 from siteswitch.journal.bookmark import Bookmark
 from siteswitch.journal.chain import Chain
 from siteswitch.journal.log import Damaged, Facts, Log
@@ -19,6 +20,7 @@ from siteswitch.journal.mending import Mender
 from siteswitch.network.calls import NotDelivered
 from siteswitch.protocol.journal import Entry, Piece, SiteState, State
 from siteswitch.protocol.versions import ORIGIN
+from siteswitch_lab.simulation.layout import Layout
 
 STATE = State("east", "scribe", (), ORIGIN + 2, "first", {"east": SiteState(), "west": SiteState()})
 ENTRIES = [
@@ -126,8 +128,15 @@ def test_a_journal_of_0_6_1_opens_whole_and_is_then_refused_by_that_release(tmp_
     assert held(path) == before
 
 
+def keepers_alone():
+    """Each is named after its place."""
+    config = Layout().config()
+    places = {name: replace(at, keepers={name: Node(address="nowhere:1")}) for name, at in config.places.items()}
+    return replace(config, places=places)
+
+
 async def test_a_mended_keeper_admits_that_it_has_lost_its_voided_entries(tmp_path):
-    path, config = tmp_path / "west", SimpleNamespace(keepers=lambda: {"west": ("west",)}, find=lambda name: (name,))
+    path, config = tmp_path / "west", keepers_alone()
     with contextlib.closing(Log(path)) as log:
         log.append(ENTRIES)
         log.keep_voided(ENTRIES[50].version)
@@ -137,8 +146,7 @@ async def test_a_mended_keeper_admits_that_it_has_lost_its_voided_entries(tmp_pa
 
 
 async def test_two_damaged_keepers_mend_each_other_with_the_third_place_gone(tmp_path):
-    places = {place: (place,) for place in ("east", "west", "witness")}
-    config = SimpleNamespace(keepers=lambda: places, find=lambda name: (name,))
+    config = keepers_alone()
     menders, wanted = {}, {"west": ENTRIES[:50], "witness": ENTRIES}
 
     async def call(node, message, _timeout_s):
@@ -169,7 +177,7 @@ async def test_a_journal_is_believed_after_a_restart_or_mending_but_not_after_a_
     backup = written(path := tmp_path / "journal", ENTRIES)
     vouch()
     assert restart(FACTS.tick + 1)
-    config = SimpleNamespace(keepers=lambda: {"east": ("east",)}, find=lambda name: (name,))
+    config = keepers_alone()
     await Mender(config, "east", None, path).run()
     assert restart()
     path.write_bytes(backup)

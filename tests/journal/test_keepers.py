@@ -72,7 +72,7 @@ def test_a_witness_is_added_by_restarting_one_process_at_a_time(make_lab):
     assert request(lab, "PUT", "stopped", "with no witness, writes need both sites")[0] == 503
     lab.resume("west-keeper-0")
 
-    lab.add_witness()
+    lab.add("witness", witness=True)
     for name in names:
         lab.kill(name)
         lab.start(name)

@@ -13,7 +13,19 @@ SOUND += [("carried",), ("carried", "KEYED=0"), ("carried", "UPLOADS", "FAILOVER
 SOUND += [("bars",), ("readers",)]
 SOUND += [("armed",)]
 SOUND += [("tables",), *(("tables", more, "TROUBLES=1") for more in ("DELETES", "SCHEMA", "INCOMPLETE"))]
+SOUND += [("seats", "PUT", "TERMS=2"), ("seats", "DELETE", "TERMS=2", "CHANGES=2", "WITNESS")]
 BROKEN = [
+    ("seats", "ONE_ENTRY", "CHANGES=1", "TERMS=2"),
+    ("seats", "OLD_VOTERS_FIRST", "CHANGES=1"),
+    ("seats", "ANY_TWO_PLACES", "CHANGES=2", "TERMS=2"),
+    ("seats", "ELECTED_BY_ITS_OWN_SEATS", "CHANGES=2", "TERMS=2"),
+    ("seats", "HANDED_OVER_BEFORE_SHARING_IS_SAFE", "CHANGES=2", "TERMS=2"),
+    ("seats", "CHANGE_BEFORE_OPENING_IS_SAFE"),
+    ("seats", "GUEST_MAY_OPEN", "PUT", "TERMS=2"),
+    ("seats", "HANDED_OVER_BEFORE_MARKS", "PUT", "TERMS=2"),
+    ("seats", "PARCELS_KEPT_FOR_MEMBERS_ONLY", "PUT", "TERMS=2"),
+    ("seats", "CHANGE_BEFORE_READERS_KNOW", "DELETE", "TERMS=2", "CHANGES=2"),
+    ("seats", "CLEARED_BY_EARLIER_SEATS", "DELETE", "TERMS=2", "CHANGES=2"),
     ("tables", "COMMITS_BEFORE_IT_IS_SAFE"),
     ("tables", "REFUSED_BEFORE_THAT_IS_SAFE"),
     ("tables", "NO_SAVEPOINT_OF_ITS_OWN"),

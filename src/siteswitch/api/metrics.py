@@ -65,7 +65,7 @@ class _StatusGauges(Collector):
             ("unprotected_tables", "Tables whose rows nothing copies.", len(status.unprotected_tables)),
             ("open_findings", "Findings that are not yet repaired.", status.open_findings),
             ("conflicts", "Stranded writes that wait for an operator's choice.", status.conflicts),
-            ("places", "Places in the configuration.", self.places),
+            ("places", "Places that have a seat.", self.places),
             ("places_answering", "Places whose keepers answer this controller.", len(status.places_answering)),
             ("operation_running", "1 while an operation runs.", status.operation is not None),
             ("armed", "1 while a failover is armed.", status.armed is not None),

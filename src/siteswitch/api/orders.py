@@ -72,10 +72,10 @@ async def _next(call: Call, operation: operations.Operation) -> operations.Opera
 def _validate(order: operations.AnyOrder, config: Config) -> None:
     field = partial(getattr, order)
     for name in ("to", "site", "give_up_on"):
-        if field(name, None) not in (None, *config.sites):
+        if field(name, None) not in (None, *config.whole.sites):
             raise Refusal(400, f"`{name}` must be a site: {' or '.join(config.sites)}.")
-    if not set(field("confirm_down", ())) <= set(config.places):
-        raise Refusal(400, f"`confirm_down` may name only places: {', '.join(config.places)}.")
+    if not set(field("confirm_down", ())) <= set(config.whole.places):
+        raise Refusal(400, f"`confirm_down` may name only places: {', '.join(config.whole.places)}.")
     for name, most in _MOST.items():
         if not 0 < field(name, 1) <= most:
             raise Refusal(400, f"`{name}` must be above 0 and at most {most:,}.")
@@ -101,6 +101,11 @@ for _type, _summary in (
     (operations.Reconcile, "Repair what can be repaired now."),
     (operations.Audit, "Compare all stores in both sites."),
     (operations.Abort, "End a switch that is still draining."),
+    (operations.PlaceAdd, "Start filling a new site or witness, which is then the guest."),
+    (operations.PlaceReplace, "Give the guest the seat of the standby or the witness."),
+    (operations.PlaceRemove, "Retire the guest for good."),
+    (operations.Rekey, "Replace the sealing keys."),
+    (operations.Upgrade, "Finish a rolling upgrade, and shut earlier releases out."),
 ):
     _path = f"/api/{_type.__struct_config__.tag}"
     routes.append(Route("POST", _path, "operator", _summary, _type, views.Operation, _order))

@@ -95,7 +95,8 @@ class Gate:
         self._config = config
         self._desk = desk
         self._tokens = Tokens("tokens", {who: token.secret for who, token in config.tokens.items()})
-        ON_HANGUP.append(self._take_tokens)
+        ON_HANGUP[:] = [take for take in ON_HANGUP if not isinstance(getattr(take, "__self__", None), Gate)]
+        ON_HANGUP.append(self._take_tokens)  # A controller gets a new gate whenever a seat changes hands.
 
     def _take_tokens(self, edited: Config) -> None:
         tokens = dict(edited.tokens)

@@ -54,6 +54,7 @@ def _application(config: Config, desk: Desk | None) -> web.Application:
     app.on_response_prepare.append(_protect)
     app.router.add_get("/metrics", metrics.handler(desk, len(config.places)))
     if desk is None:
+        app.router.add_route("*", "/api/{rest:.*}", _no_desk)
         return app
     gate, routes = Gate(config, desk), [*looking.routes, *orders.routes, *report.routes, *conflicts.routes]
     for route in routes:
@@ -63,6 +64,10 @@ def _application(config: Config, desk: Desk | None) -> web.Application:
         path = "/" if file.name == "index.html" else f"/console/{file.name}"
         app.router.add_get(path, _fixed(file.read_bytes(), _CONSOLE_TYPES[file.name.rpartition(".")[2]]))
     return app
+
+
+async def _no_desk(_: web.Request) -> web.Response:
+    raise Refusal(503, "This is no controller of a site that has a seat. Ask another.")
 
 
 def _fixed(body: bytes, content_type: str) -> Handler:

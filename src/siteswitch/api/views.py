@@ -72,6 +72,8 @@ class Status(Struct):
     carried_share: float | None
     advice: cases.Advice | None
     failing_kinds: list[str]
+    seats: cases.SeatsStatus | None
+    level: int | None
     unprotected_tables: list[str]
     armed: cases.Armed | None
     disarmed: cases.Disarmed | None

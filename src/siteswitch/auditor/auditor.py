@@ -22,9 +22,11 @@ from siteswitch.protocol.journal import LANES
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.auditors import CountListers, Doubt, Ping, StandAside, Trouble, Troubles
 from siteswitch.protocol.messages.scrubbing import Listing, Scrub, Suspect
+from siteswitch.protocol.messages.seats import Spend
 from siteswitch.protocol.messages.transfers import AwaitMarks, Fetch, FetchStranded, Left, WhatIsLeft
 from siteswitch.protocol.messages.uploads import Abandon, Deposit, Forward, TryLane
 from siteswitch.protocol.naming import cache_node_name, shard_name
+from siteswitch.replication.allowance import Account
 from siteswitch.replication.follower import Follower, run_cache_node
 from siteswitch.replication.source import Sender
 from siteswitch.replication.trust import body_stores
@@ -136,6 +138,7 @@ class Auditor:
         self._place = everyone.index(name)
         self._sender, self._scrubber = Sender(site), Scrubber(site)
         self._poster, self._deposits = Poster(site), Deposits(site)
+        self._account = Account(site)
         self._listers = [CellListers(site, cell.index) for cell in site.stores.cells]
         self._lanes: list[Follower] = []
         self._watches = [{s: body_stores.BodyWatch(site, cell, s) for s in cell.bodies} for cell in site.stores.cells]
@@ -203,6 +206,8 @@ class Auditor:
             return await self._listers[call.cell].answer(call)
         if isinstance(call, Doubt):
             return await self._poster.answer(call)
+        if isinstance(call, Spend):
+            return self._account.spend(call.size)
         if isinstance(call, WhatIsLeft):
             return self._left()
         if isinstance(call, StandAside):

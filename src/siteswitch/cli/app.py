@@ -10,7 +10,7 @@ from typing import NoReturn
 
 import click
 
-from siteswitch.cli import adopt, check, findings, install, look, migrate, orders, wording
+from siteswitch.cli import adopt, check, findings, install, look, migrate, orders, places, wording
 from siteswitch.cli.client import still_asking
 from siteswitch.cli.outcome import USAGE_EXIT, Failure, note, print_json
 from siteswitch.cli.session import common_options, examples
@@ -79,6 +79,9 @@ for _command in (
     orders.reconcile,
     findings.conflicts,
     orders.audit,
+    places.place,
+    orders.rekey,
+    orders.upgrade,
     look.explain,
     look.history,
     check.check,

@@ -57,7 +57,7 @@ class Controllers:
             self._tls = ssl.create_default_context(cafile=config.tls.ca_file)
         except OSError as error:
             raise ConfigError(f"`tls.ca_file` ({config.tls.ca_file}) cannot be used: {error}") from error
-        self._places = len(config.places)
+        self._places = min(len(config.places), 2 + (len(config.places) > len(config.sites)))  # Those with seats.
         self._token = token
         self.orders_sent = 0
         """How many copies of the present order may have reached a controller."""

@@ -1,6 +1,7 @@
 """Commands that act. Those that move the writer or give up data show their cost and ask first."""
 
 import sys
+from collections.abc import Callable
 from typing import Any
 
 import click
@@ -15,7 +16,9 @@ _RESULT_FIELDS = ("operation", "epoch", "writer", "write_pause_seconds", "comple
 _SECONDS = click.FloatRange(0, MAX_WAIT_S, min_open=True)
 
 why_option = click.option("--why", default="", metavar="TEXT", help="The reason, which history records.")
-_dry_run = click.option("--dry-run", is_flag=True, help="Run the real checks, predict the cost, and change nothing.")
+dry_run_option = click.option(
+    "--dry-run", is_flag=True, help="Run the real checks, predict the cost, and change nothing."
+)
 _to = click.option(
     "--to", required=True, metavar="SITE", shell_complete=complete_site, help="The site that will write."
 )
@@ -41,7 +44,9 @@ _accept_untried = click.option(
 _expect_epoch = click.option("--expect-epoch", type=click.IntRange(0), metavar="N", help="Refuse in any other epoch.")
 
 
-def give(session: Session, type_: str, order: Json, confirm: str | None = None) -> None:
+def give(
+    session: Session, type_: str, order: Json, confirm: str | None = None, then: Callable[[Json], None] = lambda _: None
+) -> None:
     """Carry out an order. With `confirm`, the operator must first type that: a site's name, as a rule."""
     try:
         if "to" in order:
@@ -55,7 +60,8 @@ def give(session: Session, type_: str, order: Json, confirm: str | None = None) 
             session.at_writer()
         if confirm and not session.yes and not order["dry_run"]:
             order = _confirmed(session, type_, order, confirm)
-        session.finish(follow.run(session.controllers, type_, order), wording.operation)
+        then(result := follow.run(session.controllers, type_, order))
+        session.finish(result, wording.operation)
     except Failure as failure:
         failure.fields = dict.fromkeys(_RESULT_FIELDS) | {"counts": {}} | failure.fields
         raise
@@ -78,7 +84,7 @@ def _confirmed(session: Session, type_: str, order: Json, word: str) -> Json:
     # What was agreed to holds only in the epoch that it was shown in, and while a site that was silent still is.
     if dry_run.get("site_silent"):
         order = order | {"expect_silent": True}
-    unbound = word in session.config.sites and order.get("expect_epoch") is None
+    unbound = word in session.config.sites and "place" not in order and order.get("expect_epoch") is None
     return order | {"expect_epoch": dry_run["epoch"]} if unbound else order
 
 
@@ -88,7 +94,7 @@ def _confirmed(session: Session, type_: str, order: Json, word: str) -> Json:
 @_drain_timeout
 @_accept_untried
 @_expect_epoch
-@_dry_run
+@dry_run_option
 @why_option
 @with_session
 def switch(session: Session, **order: Any) -> None:
@@ -106,9 +112,9 @@ def switch(session: Session, **order: Any) -> None:
 def rehearse(session: Session, **order: Any) -> None:
     """Do all of a switch but the fence. No write is paused."""
     if order["to"] is None:
-        if not (writer := session.controllers.status(brief=True)["writer"]):
+        if not (status := session.controllers.status(brief=True))["writer"]:
             raise Failure("refused", "It is not known which site writes. Nothing changed. See `status`.")
-        order["to"] = session.config.peer_of(writer)
+        order["to"] = next(name for name in status["sites"] if name != status["writer"])
     give(session, "rehearse", order)
 
 
@@ -146,7 +152,7 @@ def abort(session: Session, **order: Any) -> None:
     help="Leave every finding open until `reconcile` or `rejoin`.",
 )
 @_expect_epoch
-@_dry_run
+@dry_run_option
 @why_option
 @with_session
 def failover(session: Session, **order: Any) -> None:
@@ -202,13 +208,31 @@ def rejoin(session: Session, **order: Any) -> None:
 
 @click.command(epilog=examples("reconcile", "reconcile --give-up-on east --dry-run"))
 @click.option("--give-up-on", metavar="SITE", shell_complete=complete_site, help="Declare its stranded data gone.")
-@_dry_run
+@dry_run_option
 @why_option
 @with_session
 def reconcile(session: Session, **order: Any) -> None:
     """Repair what can be repaired now."""
     lost = order["give_up_on"]
     give(session, "reconcile", order, confirm=None if lost is None else session.site("--give-up-on", lost))
+
+
+@click.command(epilog=examples("rekey --why 'a backup has leaked'"))
+@dry_run_option
+@why_option
+@with_session
+def rekey(session: Session, **order: Any) -> None:
+    """Replace the keys that seal the journal's data. No write waits."""
+    give(session, "rekey", order)
+
+
+@click.command(epilog=examples("upgrade", "upgrade --finish"))
+@click.option("--finish", is_flag=True, help="Shut the earlier release out. Without it, only say whether that can be.")
+@why_option
+@with_session
+def upgrade(session: Session, finish: bool, **order: Any) -> None:
+    """End a rolling upgrade, once every process runs the new release. Until then it can be rolled back."""
+    give(session, "upgrade", order | {"dry_run": not finish}, confirm="finish")
 
 
 @click.command(epilog=examples("audit", "audit --keys-per-s 2000"))

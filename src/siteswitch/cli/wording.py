@@ -101,6 +101,8 @@ def order(operation: Json) -> str:
         words.append(_terms(given))
     if "site" in given:
         words.append(given["site"])
+    if "place" in given:
+        words += [given["place"], *(["with", given["by"]] if "by" in given else [])]
     if "keep" in given:
         words += [given["kind"], escaping.name(given["key"]), "keeping", given["keep"]]
     if given.get("give_up_on"):
@@ -152,6 +154,7 @@ def status(status: Json) -> str:
         ("Operation", doing),
         *_arming(status),
         ("Places answering", f"{', '.join(status['places_answering']) or 'none'} (seen from {status['seen_from']})"),
+        *_seats(status.get("seats") or {}),
     ]
     stores = [("SITE", "STATE", "STORE", "KEYS BEHIND", "TIME BEHIND")]
     for name, site in status["sites"].items():
@@ -174,6 +177,14 @@ def _arming(status: Json) -> Iterator[tuple[str, str]]:
     elif disarmed := status.get("disarmed"):
         see = f" (see {disarmed['operation']} in `history`)" if disarmed["operation"] else ""
         yield "Armed failover", f"DISARMED, since {_DISARMED_SINCE[disarmed['cause']]}{see}"
+
+
+def _seats(seats: Json) -> Iterator[tuple[str, str]]:
+    if seats.get("guest"):
+        ready = "ready" if seats["guest_ready"] else "not ready"
+        yield "Guest", f"{seats['guest']}, " + (f"sharing the seat of {seats['shared']}" if seats["shared"] else ready)
+    if seats.get("retired"):
+        yield "Retired", ", ".join(seats["retired"])
 
 
 def _cells(sites: Json) -> str:

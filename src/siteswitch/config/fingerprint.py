@@ -21,6 +21,7 @@ controllers use the next two. The rest are secrets and paths, which are read aga
 
 def shared_settings(config: Config) -> Digests:
     """What every process of the deployment must agree on."""
+    config = config.whole
     parts: dict[str, Any] = {key: getattr(config, key) for key in config.__struct_fields__ if key not in _APART}
     parts["gateway.caches"] = sorted(config.gateway.caches)
     parts[SITES], parts[SHARDS] = config.sites, len(config.places[config.sites[0]].rows)
@@ -38,7 +39,7 @@ def shared_settings(config: Config) -> Digests:
 def local_settings(config: Config, *, controller: bool) -> Digests:
     """The addresses, which may differ from place to place, and what only a controller uses."""
     parts: dict[str, Any] = {"hooks": config.hooks, "tokens": config.tokens} if controller else {}
-    for name, place in config.places.items():
+    for name, place in config.whole.places.items():
         for role, nodes in place.nodes().items():
             parts[nodes_key(name, role)] = {node: at.address for node, at in nodes.items()}
         parts |= {f"places.{name}.{key}": getattr(place, key) for key in ("url", "rows", "content", "blobs", "cache")}

@@ -31,6 +31,12 @@ class Secret:
         scheme, _, self._name = (part.strip() for part in source.partition(":"))
         self._scheme = scheme.lower()
 
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Secret) and (self._source, self._folder) == (other._source, other._folder)
+
+    def __hash__(self) -> int:
+        return hash(self._source)
+
     @property
     def variable(self) -> str | None:
         return self._name if self._scheme == "env" else None

@@ -4,12 +4,15 @@ A node's name is its identity. Its address is only how the reader of this file r
 places may have files that differ in addresses and in nothing else.
 """
 
+import copy
 import re
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated, Any, Literal
 from urllib.parse import parse_qsl
 
 from msgspec import Meta, Struct, field
+from msgspec.structs import force_setattr
 
 from siteswitch.config import libpq
 from siteswitch.config.mistakes import ConfigError, suggest
@@ -218,6 +221,8 @@ class Retention(Section, frozen=True):
     """Revisions kept for each key, the current one included."""
     journal_records: Annotated[int, Meta(ge=100_000, le=10**12)] = 1_000_000
     """Records kept after both sites have verified them, so that a restored store can catch up without a full copy."""
+    guest_records: Annotated[int, Meta(ge=100_000, le=10**12)] = 50_000_000
+    """The most records that are kept for a site that is being filled. They must outlast its copy of the rows."""
     carried_bytes: Annotated[int, Meta(ge=1 << 20, le=1 << 40)] = 4 << 30
     """The most that a keeper holds of puts' data, as while a site is away. New puts then go bare."""
 
@@ -308,12 +313,15 @@ class Config(Section, frozen=True, dict=True):
     hooks: dict[str, Hook] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
-        if len(self.sites) != 2 or len(self.places) > 3:
-            raise ValueError("`places` needs exactly two sites (places with `rows`) and at most one witness")
+        if not 2 <= len(self.sites) <= 3 or len(self.places) - len(self.sites) > 2:
+            raise ValueError(
+                "`places` needs two sites (places with `rows`) and at most one witness, "
+                "and may list one more of each for `place add`"
+            )
         if self.first_writer not in self.sites:
             raise ValueError(f"`first_writer` must be one of {', '.join(self.sites)}")
         if len({len(self.places[site].rows) for site in self.sites}) != 1:
-            raise ValueError("both sites need the same number of `rows` shards")
+            raise ValueError("all sites need the same number of `rows` shards")
         for name, place in self.places.items():
             if place.rows and place.cache and place.cache.by_shard and len(place.cache.nodes) % len(place.rows):
                 raise ValueError(f"with `by_shard`, {name}'s `cache.nodes` needs as many nodes for each shard")
@@ -325,7 +333,38 @@ class Config(Section, frozen=True, dict=True):
 
     @property
     def sites(self) -> list[str]:
-        return sorted(name for name, place in self.places.items() if place.rows)
+        return self.__dict__.get("sites") or sorted(name for name, place in self.places.items() if place.rows)
+
+    @property
+    def whole(self) -> "Config":
+        """With every place that the file lists, even if this one is `narrowed`. `config.relisting` keeps it current."""
+        whole: Config = self.__dict__.get("whole", self)
+        return whole
+
+    @property
+    def edition(self) -> int:
+        """How often places have come or gone since the file was loaded."""
+        edition: int = self.whole.__dict__.get("edition", 0)
+        return edition
+
+    @property
+    def least_level(self) -> int:
+        """This process talks to no peer below this level. It follows `State.least_level`."""
+        least: int = self.whole.__dict__.get("least_level", 0)
+        return least
+
+    def shut_out_below(self, level: int) -> None:
+        self.whole.__dict__["least_level"] = max(level, self.least_level)
+
+    def narrowed(self, sites: Sequence[str], witness: str, *, by_journal: bool) -> "Config":
+        """As one site's processes see it: with two sites, in the order of their seats, and the witness."""
+        whole = self.whole
+        view = copy.copy(whole)
+        force_setattr(view, "places", {name: at for name, at in whole.places.items() if name in (*sites, witness)})
+        if by_journal:
+            force_setattr(view, "replication", Replication("journal", "journal"))
+        view.__dict__.update(source=whole.source, sites=list(sites), whole=whole)
+        return view
 
     def site(self, name: str) -> Place:
         if name not in self.sites:

@@ -21,6 +21,7 @@ from siteswitch.operations.early_repair import repair_early
 from siteswitch.operations.run import Ended, Run, notable, site_running
 from siteswitch.operations.scrubbing import keep_repairing_damage
 from siteswitch.operations.status.gathering import Observer
+from siteswitch.operations.status.guest import GuestWatch
 from siteswitch.operations.status.survey import Survey
 from siteswitch.operations.verify import as_it_stands, verify_failovers
 from siteswitch.protocol import cases, operations, readiness
@@ -45,6 +46,7 @@ from siteswitch.stores.base import NotUpgraded, StoreError
 _RUNS_KEPT = 200
 _LINKS_S = 3.0
 _CLAIM_S = 5.0
+_ANSWERING_S = 0.2
 
 
 class Controller:
@@ -55,7 +57,7 @@ class Controller:
         self._survey, self._roll = Survey(site, name), Roll(site.stores.rows[0], name)
         self._observer = Observer(site, self._colleagues, self._survey)
         self._releaser = Releaser(site, self._colleagues.exchange)
-        self._reports = Reports(site)
+        self._reports, self._guest = Reports(site), GuestWatch(site)
         self._runs: dict[str, Run] = {}
         self._repairing = asyncio.Lock()
         self._orphans = Orphans(site, name, self._colleagues, self._survey, self._runs, self._launch)
@@ -78,6 +80,13 @@ class Controller:
             await self._orphans.run()
         finally:
             site.tasks.cancel()
+
+    async def finish_placing(self) -> None:
+        """Before it is made anew for another peer, so that the order which changed the seat can answer."""
+        for run in list(self._runs.values()):
+            if isinstance(run.operation.order, operations.AnyPlace) and not run.operation.outcome:
+                await run.changed.until(lambda run=run: run.operation.outcome, _CLAIM_S)  # type: ignore[misc]
+                await asyncio.sleep(_ANSWERING_S)
 
     async def handle(self, call: Call[Any]) -> Any:
         match call:
@@ -125,7 +134,7 @@ class Controller:
 
     async def _home_of(self, order: AnyOrder) -> str:
         if isinstance(order, operations.Switch | operations.Rehearse | operations.Failover | operations.Arm):
-            return order.to
+            return order.to if order.to in self._site.config.sites else self.site
         if isinstance(order, operations.Disarm):  # Either site may be the one that is lost.
             return self.site
         # A site that is just back still takes itself for the writer, and these are the orders that it then gets.
@@ -275,6 +284,7 @@ class Controller:
         with contextlib.suppress(Unreachable):
             sites = self._site.journal.state.sites.values()
             status.advice = advise(status, given_up=any(site.standing == "abandoned" for site in sites))
+        await self._guest.describe(status)
         return status
 
     def _is_confirmed_writer(self) -> bool:

@@ -6,7 +6,7 @@ import logging
 from functools import partial
 
 from siteswitch.controller import hooks
-from siteswitch.operations import arming, conflicts, lost_target, turns
+from siteswitch.operations import arming, conflicts, lost_target, places, turns, upgrade
 from siteswitch.operations.abort import abort
 from siteswitch.operations.audit import audit
 from siteswitch.operations.backups import lost_journal
@@ -15,6 +15,7 @@ from siteswitch.operations.moves import expect_epoch
 from siteswitch.operations.reconcile import reconcile
 from siteswitch.operations.rehearse import rehearse
 from siteswitch.operations.rejoin import rejoin
+from siteswitch.operations.rekey import rekey
 from siteswitch.operations.run import Ended, Run
 from siteswitch.operations.status.gathering import Observer
 from siteswitch.operations.switch import switch
@@ -31,6 +32,10 @@ async def perform(run: Run, observer: Observer, repairing: asyncio.Lock) -> Ende
         accepted = isinstance(order, operations.Failover) and order.accept_backup
         if not accepted and (lost := await lost_journal(run.site)):
             return Ended("refused", lost.problem, lost.fix)
+        named = (getattr(order, field, None) for field in ("to", "site", "give_up_on"))
+        if stranger := next((name for name in named if name and name not in run.site.config.sites), None):
+            outcome: operations.Outcome = "unknown" if run.operation.begun else "refused"
+            return Ended(outcome, f"{stranger} has no seat.", "See `status`. `place replace` gives a site one.")
         match order:
             case operations.Switch() if order.to != run.site.name:
                 return await lost_target.end(run, hooks.fire)
@@ -48,6 +53,10 @@ async def perform(run: Run, observer: Observer, repairing: asyncio.Lock) -> Ende
                 return await abort(run)
             case operations.Audit():
                 return await audit(run, order)
+            case operations.Rekey():
+                return await rekey(run, order)
+            case operations.Upgrade():
+                return await upgrade.finish(run, order)
             case operations.Adopt():
                 return Ended("refused", "Only the command `adopt` can do that.")
             case operations.Resolve():
@@ -55,6 +64,8 @@ async def perform(run: Run, observer: Observer, repairing: asyncio.Lock) -> Ende
         if isinstance(order, operations.Rejoin) and (joined := await turns.join_earlier_rejoin(run, order)):
             return joined
         async with contextlib.nullcontext() if order.dry_run else repairing:
+            if isinstance(order, operations.AnyPlace):
+                return await places.carry_out(run, order)
             if isinstance(order, operations.Rejoin):
                 return await rejoin(run, order)
             if order.expect_epoch is not None and not run.operation.begun:

@@ -38,7 +38,7 @@ async def lagging(site: Site) -> Lagging:
             writes.extend(await _lacking(stores, marks, _keyed(committed), committed=True))
 
     await journal.refresh_nearest()
-    near = journal.places[site.name]
+    near = journal.roster[site.name]
     await check_through({keeper: tip for keeper, tip in voting(journal.tips).items() if keeper in near})
     await check_through(tips := await survey)
     writes += await _lacking(stores, marks, _keyed(ledger.open.values()), committed=False)

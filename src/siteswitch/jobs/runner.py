@@ -46,7 +46,7 @@ class Runner:
     def __init__(self, site: Site, name: str, launch: Callable[[], Job], grace_s: float) -> None:
         """A job that `launch` gives begins only when it is first allowed to."""
         self._site, self._name, self._launch, self._grace_s = site, name, launch, grace_s
-        self._holder, self._holder_name = Holder(site.journal.places, site.name), secrets.token_hex(8)
+        self._holder, self._holder_name = Holder(site.journal.roster, site.name), secrets.token_hex(8)
         self._changed, self._tasks = Signal(), Tasks()
         self._keepers = KeeperLink(site, self._holder_name, self._holder, lambda _: self._enforce(), self._confirmable)
         self._confirmed: Version = 0
@@ -57,13 +57,23 @@ class Runner:
         self._told_to_stop: dict[str, float] = {}
         """Until when each controller's order holds."""
         self._leaving = False
+        self._checking_in: dict[str, asyncio.Task[None]] = {}
 
     def start(self) -> None:
         self._keepers.start()
         self._tasks.spawn(repeat("running the job", self._run_once, 0))
-        for place in self._site.config.places.values():
-            for controller in place.controllers:
-                self._tasks.spawn(repeat(f"checking in with {controller}", partial(self._check_in, controller), 0))
+        self._seek_controllers()
+        self._site.on_reseating.append(self._seek_controllers)
+
+    def _seek_controllers(self) -> None:
+        """Those of both sites, of which one may be replaced."""
+        names = [name for place in self._site.config.places.values() for name in place.controllers]
+        for name in self._checking_in.keys() - names:
+            self._checking_in.pop(name).cancel()
+        for name in names:
+            if name not in self._checking_in:
+                check_in = partial(self._check_in, name)
+                self._checking_in[name] = self._tasks.spawn(repeat(f"checking in with {name}", check_in, 0))
 
     async def leave(self) -> None:
         """Stops the job gracefully, and gives the lease back."""

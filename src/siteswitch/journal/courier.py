@@ -33,7 +33,8 @@ class _Waiting(NamedTuple):
 
 
 class _Route:
-    def __init__(self, keepers: Sequence[str], turn: int, senders: int) -> None:
+    def __init__(self, place: str, keepers: Sequence[str], turn: int, senders: int) -> None:
+        self.place = place
         self.keepers, self.budget, self.breaker = deque(keepers), Budget(senders), Breaker(0.05, 1.0)
         self.keepers.rotate(-turn)
 
@@ -44,7 +45,7 @@ class Courier:
         journal: Journal,
         tasks: Tasks,
         epoch: int,
-        voters: tuple[str, ...],
+        voters: quorum.Voters,
         *,
         answers: Callable[[str], bool] = lambda _keeper: True,
         apart_s: float = 0,
@@ -53,7 +54,8 @@ class Courier:
     ) -> None:
         """It is one of so many `senders`, which share each link, and begin with different keepers by their `turn`."""
         self._journal, self._tasks, self.epoch, self.voters, self._answers = journal, tasks, epoch, voters, answers
-        self._routes = [_Route(keepers, turn, senders) for place, keepers in journal.places.items() if place in voters]
+        places = quorum.names(voters)
+        self._routes = [_Route(at, keepers, turn, senders) for at, keepers in journal.roster.items() if at in places]
         self._budgets = {keeper: route.budget for route in self._routes for keeper in route.keepers}
         self._waiting = Batcher(tasks, self._dispatch, at_once=1, size=ANY_NUMBER, apart_s=apart_s)
 
@@ -72,41 +74,46 @@ class Courier:
         awaited = (call for call in calls if not call.holders.done())
         for run in runs_of(awaited, lambda call: bytes_in(call.parcels), _SHIPMENT_BYTES):
             routes = [route for route in answering if route.budget.has_room(now) and not route.breaker.is_resting]
-            if len(routes) < 2:
+            if quorum.votes(self.voters, [route.place for route in routes]) < 2:
                 _answer(run, [])
                 continue
             keep = Keep(self.epoch, [parcel for call in run for parcel in call.parcels], pass_on=True)
-            size, sending = bytes_in(keep.parcels), []
+            size, sending = bytes_in(keep.parcels), {}
             for route in routes:
                 route.breaker.allows()
-                sending.append(self._tasks.spawn(self._send_to(route, keep, route.budget.send(size, now))))
-            self._tasks.spawn(_answer_once_known(run, sending))
+                sending[route.place] = self._tasks.spawn(self._send_to(route, keep, route.budget.send(size, now)))
+            self._tasks.spawn(_answer_once_known(run, self.voters, sending))
         return [None] * len(calls)
 
-    async def _send_to(self, route: _Route, call: Keep, shipment: Shipment) -> list[str]:
-        """The holders, if that place holds them. A keeper that has fallen silent is passed over."""
+    async def _send_to(self, route: _Route, call: Keep, shipment: Shipment) -> tuple[str, list[str]]:
+        """The place, and the holders if it holds them. A keeper that has fallen silent is passed over."""
         keeper = next(filter(self._answers, route.keepers), route.keepers[0])
         holders: list[str] = []
         with suppress(Unreachable):
             holders = await self._journal.network.call(keeper, call, _ANSWER_S)
         route.budget.end(shipment, clock.now())
-        if quorum.holding(self._journal.places, holders):
+        if quorum.holding(self._journal.roster, holders):
             route.breaker.succeeded()
-            return holders
+            return route.place, holders
         route.breaker.failed()
         route.keepers.remove(keeper)
         route.keepers.append(keeper)
-        return []
+        return route.place, []
 
 
-async def _answer_once_known(run: list[_Waiting], sending: list[asyncio.Task[list[str]]]) -> None:
-    places = []
-    for answered, sent in enumerate(asyncio.as_completed(sending), 1):
-        if holders := await sent:
-            places.append(holders)
-        if len(places) == 2 or len(places) + len(sending) - answered < 2:
+async def _answer_once_known(
+    run: list[_Waiting], voters: quorum.Voters, sending: dict[str, asyncio.Task[tuple[str, list[str]]]]
+) -> None:
+    held, possible = dict[str, list[str]](), set(sending)
+    for sent in asyncio.as_completed(list(sending.values())):
+        place, holders = await sent
+        if holders:
+            held[place] = holders
+        else:
+            possible.remove(place)
+        if quorum.votes(voters, held) >= 2 or quorum.votes(voters, possible) < 2:
             break
-    _answer(run, [keeper for holders in places for keeper in holders])
+    _answer(run, [keeper for holders in held.values() for keeper in holders])
 
 
 def _answer(run: list[_Waiting], holders: list[str]) -> None:

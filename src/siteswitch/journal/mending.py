@@ -34,6 +34,7 @@ class Mender:
         self._name, self._path, self._tasks = name, path, Tasks()
         self._journal = Journal(config, config.find(name)[0], network, self._tasks)
         self._peers = [peer for peer in self._journal.keepers if peer != name]
+        self.members = self._journal.members
         self._old: Log | None = None
 
     async def run(self) -> None:
@@ -82,6 +83,8 @@ class Mender:
                     if page and page.entries and page.start < toward and all(entry.intact for entry in page.entries):
                         log.warning("fetched the entries after %s from a peer", show(after))
                         return page.entries
+            for tip in tips.values():
+                self.members.note(tip.last, tip.state)
             if quorum.vouch_for(self._journal.places, self._name, voting(tips)):
                 raise Damaged(f"no peer has the entry after {show(after)}")
             log.warning("waiting for a peer that has the entry after %s", show(after))

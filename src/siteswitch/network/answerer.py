@@ -52,8 +52,10 @@ class _Answerer(Framed):
         serving: Callable[[], bool],
         wills: Executor,
         withdrawals: int,
+        least_level: Callable[[], int] = int,
     ) -> None:
         super().__init__()
+        self._least_level = least_level
         self._withdrawals, self._retiring = withdrawals, False
         self._serving, self._wills = serving, wills
         self._handler, self._peers, self._tasks = handler, peers, tasks
@@ -98,6 +100,8 @@ class _Answerer(Framed):
     def frame_received(self, kind: int, number: int, body: bytearray) -> None:
         if kind == PING:
             self.queue(PONG)
+        elif self.level < self._least_level():
+            self.queue(FAILURE, number, b"this caller runs a release that `upgrade --finish` has shut out")
         elif not self._serving():
             self.queue(FAILURE, number, b"it is stopping")
         elif kind == WILL:
@@ -145,7 +149,9 @@ async def serve(config: Config, node: Node, handler: Handler) -> AsyncIterator[C
             peer.retire_unless(withdrawals)
 
     server = await asyncio.get_running_loop().create_server(
-        lambda: _Answerer(handler, peers, tasks, lambda: serving, wills, renewed.withdrawals()),
+        lambda: _Answerer(
+            handler, peers, tasks, lambda: serving, wills, renewed.withdrawals(), lambda: config.least_level
+        ),
         *split_address(node.address),
         ssl=renewed.for_server(),
         ssl_handshake_timeout=10,

@@ -16,10 +16,14 @@ import zstandard
 from msgspec import msgpack
 
 from siteswitch.config import ConfigError, Tls
+from siteswitch.protocol import levels
 from siteswitch.runtime.keepalive import keep_alive
 
 WIRE = "siteswitch/4"
-_COMPRESSED_WIRE = f"{WIRE}+zstd"
+_COMPRESSED = "+zstd"
+_LEVELS = {WIRE if level == 1 else f"{WIRE}.{level}": level for level in levels.SPOKEN}
+"""By their names in the greeting. The answerer takes the newest that both speak."""
+SHUT_OUT = "it runs a release that `upgrade --finish` has shut out"
 _COMPRESSION = zstandard.ZstdCompressionParameters.from_level(1, window_log=15, hash_log=13)
 MAX_FRAME_BYTES = 64 << 20
 MAX_BACKLOG_BYTES = 2 * MAX_FRAME_BYTES
@@ -55,7 +59,7 @@ def tls_context(tls: Tls, purpose: ssl.Purpose, channel: str = "", *, compressed
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     if purpose == ssl.Purpose.CLIENT_AUTH:
         context.num_tickets = 0  # A process that dies with a ticket unread resets its connection, which voids its will.
-    wires = [_COMPRESSED_WIRE, WIRE] if compressed else [WIRE]
+    wires = [wire + ending for wire in _LEVELS for ending in ((_COMPRESSED, "") if compressed else ("",))]
     context.set_alpn_protocols([*wires, channel_name(channel)] if channel else wires)
     return context
 
@@ -67,6 +71,8 @@ class Framed(asyncio.Protocol):
         self.loop = asyncio.get_running_loop()
         self.transport: asyncio.Transport | None = None
         self.closed = False
+        self.level = levels.LEVEL
+        """The newest that both ends speak, once they have greeted each other."""
         self._inbox = bytearray()
         self._outbox: dict[int, bytes] = {}
         self._outbox_bytes = 0
@@ -75,10 +81,12 @@ class Framed(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
-        if (wire := transport.get_extra_info("ssl_object").selected_alpn_protocol()) == _COMPRESSED_WIRE:
+        wire = transport.get_extra_info("ssl_object").selected_alpn_protocol() or ""
+        self.level = _LEVELS.get(wire.removesuffix(_COMPRESSED), 0)
+        if wire.endswith(_COMPRESSED):
             self._compressor = zstandard.ZstdCompressor(compression_params=_COMPRESSION).compressobj()
             self._decompressor = zstandard.ZstdDecompressor().decompressobj()
-        elif wire != WIRE:
+        elif not self.level:
             reason = f"it does not speak {WIRE}; run the same release of siteswitch on every node"
             log.error("Refused the peer at %s: %s", transport.get_extra_info("peername"), reason)
             self.close(reason)

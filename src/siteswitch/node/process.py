@@ -6,7 +6,7 @@ import gc
 import logging
 import signal
 import sqlite3
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 
 import msgspec
@@ -15,17 +15,20 @@ import uvloop
 from siteswitch import api
 from siteswitch.config import Config, Node
 from siteswitch.controller.controller import Controller
+from siteswitch.controller.guest import GuestController
 from siteswitch.journal.keeper import Keeper
 from siteswitch.journal.log import FILE_NAME, Damaged, Log
+from siteswitch.journal.members import Members, follow_file
 from siteswitch.journal.mending import Mender
 from siteswitch.network import answerer
 from siteswitch.network.caller import TlsNetwork
 from siteswitch.network.calls import Handler
 from siteswitch.network.rotation import reload_on_hangup
 from siteswitch.node.answering import describing, probing
-from siteswitch.node.services import SERVICES, Service
+from siteswitch.node.services import MADE_ANEW, SERVICES, Service, run_until_reseated
 from siteswitch.runtime import metrics
 from siteswitch.runtime.crawling import log_long_turns
+from siteswitch.runtime.tasks import first_to_end
 from siteswitch.scribe.scribe import Scribe
 from siteswitch.site.wiring import open_site
 
@@ -58,17 +61,13 @@ async def _serve(config: Config, name: str, data_dir: Path) -> None:
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, main.cancel)
     reload_on_hangup(config)
     if role != "keeper":
-        async with open_site(config, place) as site:
-            service = SERVICES[role](site, name)
-            if role == "scribe":
-                site.tasks.spawn(log_long_turns())
-            await _host(config, node, service, probing(service.handle, site, name))
-        return
+        return await _serve_in_site(config, name)
     data_dir.mkdir(mode=0o700, parents=True, exist_ok=True)
     links, path, damaged = TlsNetwork(config, place), data_dir / FILE_NAME, False
 
     async def host(keeper: Keeper | Mender) -> None:
-        await _host(config, node, keeper, describing(keeper.handle, config, name, links))
+        async with _hosting(config, node, keeper, describing(keeper.handle, config, name, links)):
+            await first_to_end([keeper.run(), follow_file(config, place, keeper.members)])
 
     while True:
         try:
@@ -86,13 +85,30 @@ async def _serve(config: Config, name: str, data_dir: Path) -> None:
             await asyncio.sleep(1)
 
 
-async def _host(config: Config, node: Node, service: Keeper | Mender | Service, handler: Handler) -> None:
-    desk = service if isinstance(service, Controller) else None
+async def _serve_in_site(config: Config, name: str) -> None:
+    place, role, node = config.find(name)
+    known = Members(config, place)
+    while True:
+        async with open_site(known.view(), place, follows_seats=role not in MADE_ANEW) as site:
+            site.journal.members.take_over(known)
+            service, known = SERVICES[role](site, name), site.journal.members
+            if role == "scribe":
+                site.tasks.spawn(log_long_turns())
+            async with _hosting(site.config, node, service, probing(service.handle, site, name)):
+                await (run_until_reseated(site, service) if role in MADE_ANEW else service.run())
+        logging.info("the places have changed, so it turns to %s", " and ".join(known.view().sites))
+
+
+@contextlib.asynccontextmanager
+async def _hosting(
+    config: Config, node: Node, service: Keeper | Mender | Service, handler: Handler
+) -> AsyncIterator[None]:
+    desk = service if isinstance(service, Controller) and not isinstance(service, GuestController) else None
     async with answerer.serve(config, node, handler) as leave, api.serve(config, node, desk):
         if isinstance(service, Scribe):
             # Only a scribe has no stand-in for a call in progress: a delete that it drops has an unknown outcome.
             _before_stopping(leave, service.resign)
-        await service.run()
+        yield
 
 
 def _before_stopping(*steps: Callable[[], Awaitable[None]]) -> None:

@@ -5,6 +5,7 @@ from typing import Any, cast
 
 from siteswitch.auditor.auditor import Auditor
 from siteswitch.controller.controller import Controller
+from siteswitch.controller.guest import GuestController
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.moves import Reach
@@ -15,8 +16,10 @@ from siteswitch.recovery.repair.early import ReadRepair
 from siteswitch.recovery.report.listed import ListedBodies
 from siteswitch.recovery.worker import CellWorker
 from siteswitch.relay.relay import Relay
+from siteswitch.runtime.tasks import first_to_end
 from siteswitch.scribe.scribe import Scribe
 from siteswitch.site import Site
+from siteswitch.site.reseating import until_reseated
 
 
 class RecoveringAuditor(Auditor):
@@ -40,9 +43,29 @@ class RecoveringAuditor(Auditor):
 
 Service = Scribe | Auditor | Controller | Relay
 
+
+def _controller(site: Site, name: str) -> Controller:
+    return (Controller if site.name in site.journal.members.seating.sites else GuestController)(site, name)
+
+
+MADE_ANEW = "auditor", "controller"
+"""These keep much that is about the other site, so they start again in their process when a seat changes hands."""
+
+
+async def run_until_reseated(site: Site, service: Service) -> None:
+    async def reseated() -> None:
+        if isinstance(service, Controller):  # Meanwhile it finds that its peer is no member, which only holds it back.
+            await until_reseated(site, on_news=lambda: None)
+            await service.finish_placing()
+        else:
+            await until_reseated(site, on_news=site.tasks.cancel)
+
+    await first_to_end([service.run(), reseated()])
+
+
 SERVICES: dict[str, Callable[[Site, str], Service]] = {
     "scribe": Scribe,
     "auditor": RecoveringAuditor,
-    "controller": Controller,
+    "controller": _controller,
     "relay": Relay,
 }

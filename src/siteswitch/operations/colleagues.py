@@ -68,7 +68,9 @@ class Colleagues:
         return any(self._heard[name][1] or clock.now() - self._read_at < _UNREAD_S for name in theirs)
 
     def reachable(self, site: str) -> bool:
-        place, tips = self._site.config.places[site], self._site.journal.tips
+        if not (place := self._site.config.places.get(site)):  # It has lost its seat, and runs nothing.
+            return False
+        tips = self._site.journal.tips
         return any(map(self.answers, place.controllers)) or any(name in tips for name in place.keepers)
 
     def leads(self) -> bool:

@@ -327,7 +327,7 @@ async def _check_failover(run: Run, order: operations.Failover, *, trusting: boo
     def enough(tips: Mapping[str, Tip]) -> bool:
         return quorum.is_quorum(journal.places, tuple(journal.places), tips)
 
-    tips = {keeper: tip for keeper, tip in journal.tips.items() if keeper not in journal.places[site.peer_name]}
+    tips = {keeper: tip for keeper, tip in journal.tips.items() if keeper not in journal.roster[site.peer_name]}
     if not (trusting and enough(remembering(tips))):
         tips = await journal.ask(Peek(), 1.5, enough)
     answering = quorum.holding(journal.places, remembering(tips))

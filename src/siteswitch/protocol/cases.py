@@ -103,7 +103,7 @@ class CellStatus(Struct):
 
 
 class SiteStatus(Struct):
-    state: Literal["writer", "standby", "fenced", "rejoining", "unreachable"]
+    state: Literal["writer", "standby", "fenced", "rejoining", "unreachable", "guest"]
     stores: dict[Store, StoreLag]
     note: str = ""
     takes_writes: bool = False
@@ -158,6 +158,16 @@ class Disarmed(Struct):
     reason: str
 
 
+class SeatsStatus(Struct):
+    witness: str | None
+    guest: str | None
+    guest_ready: bool
+    """It follows the journal and, if it is a site, is whole."""
+    shared: str | None
+    """The place whose seat the guest shares just now."""
+    retired: list[str]
+
+
 class Status(Struct):
     epoch: int | None
     writer: str | None
@@ -177,6 +187,8 @@ class Status(Struct):
     """Those of which the writer takes no put at all."""
     armed: Armed | None = None
     disarmed: Disarmed | None = None
+    seats: SeatsStatus | None = None
+    level: int | None = None
 
 
 class LaggingWrite(Struct, gc=False):

@@ -169,6 +169,7 @@ class Holder:
     """What one reading process knows: its leases, the journal's state, and the deletes that its stores may lack."""
 
     def __init__(self, places: quorum.Places, site: str) -> None:
+        """`places` are all that are listed, and may change."""
         self._places, self._site = places, site
         self._leases: dict[str, float] = {}
         self._deletes: dict[Version, Intent] = {}

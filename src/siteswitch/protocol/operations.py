@@ -1,9 +1,9 @@
 """What operators can order, and the record of an operation that carries an order out."""
 
 from collections.abc import Callable, Iterable
-from typing import Generic, Literal, TypeVar
+from typing import Annotated, Generic, Literal, TypeVar
 
-from msgspec import UNSET, Struct, UnsetType, field
+from msgspec import UNSET, Meta, Struct, UnsetType, field
 
 from siteswitch.protocol.arming import LEAST_AFTER_S
 from siteswitch.protocol.keys import Key
@@ -101,7 +101,45 @@ class Adopt(Order, frozen=True):
     names: tuple[str, ...] = ()
 
 
-AnyOrder = Switch | Rehearse | Failover | Arm | Disarm | Rejoin | Reconcile | Resolve | Audit | Abort | Adopt
+class PlaceAdd(Order, frozen=True, tag="place-add"):
+    place: str
+    mbit: Annotated[float, Meta(ge=0, le=10**6)] = 0
+
+
+class PlaceReplace(Order, frozen=True, tag="place-replace"):
+    place: str
+    by: str
+
+
+class PlaceRemove(Order, frozen=True, tag="place-remove"):
+    place: str
+
+
+class Rekey(Order, frozen=True):
+    """Replaces the sealing keys."""
+
+
+class Upgrade(Order, frozen=True):
+    """Raises the journal's level to that of the release that every process runs."""
+
+
+AnyPlace = PlaceAdd | PlaceReplace | PlaceRemove
+AnyOrder = (
+    Switch
+    | Rehearse
+    | Failover
+    | Arm
+    | Disarm
+    | Rejoin
+    | Reconcile
+    | Resolve
+    | Audit
+    | Abort
+    | Adopt
+    | AnyPlace
+    | Rekey
+    | Upgrade
+)
 CHECK, DRAIN, FENCE, DRAIN_THE_REST, OPEN = "check", "drain", "fence", "drain the rest", "open the new epoch"
 HOLD = "hold requests"
 COUNT, CONSENTED = "count the loss", "go ahead within the consent"

@@ -46,6 +46,7 @@ class Owner(Struct, frozen=True):
     """Empty while the journal has no id, or cannot be asked."""
     site: str
     sites: tuple[str, ...]
+    """When the record was made. The other site may have been replaced since."""
     shards: int
     serves: tuple[int, ...] = ()
     """The shards whose data it holds, from 0, unless it holds that of all."""
@@ -57,7 +58,7 @@ def mismatch(recorded: Owner, expected: Owner) -> str:
         return f"it holds a history that was given up ({recorded.deployment}, while this one is {expected.deployment})"
     if root(expected.deployment) not in ("", root(recorded.deployment)):
         return f"it belongs to another deployment ({recorded.deployment}, while this one is {expected.deployment})"
-    if (recorded.site, recorded.sites) != (expected.site, expected.sites):
+    if recorded.site != expected.site:
         return f"it belongs to {_site(recorded)}, but is listed for {_site(expected)}"
     if (recorded.shards, recorded.serves) != (expected.shards, expected.serves):
         return f"it holds {_shards(recorded)}, but is listed for {_shards(expected)}"

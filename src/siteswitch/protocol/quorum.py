@@ -2,6 +2,7 @@
 
 A place holds something when most of its keepers do, and it is safe when two places hold it. Any two such quorums share
 a keeper. A site that the operator has left alone is the only voter, and is a quorum by itself.
+A seat that two places share counts as one place, which holds only what both do. See `seats`.
 """
 
 from collections.abc import Container, Iterable, Mapping
@@ -10,6 +11,9 @@ from siteswitch.protocol.versions import Version
 
 Places = Mapping[str, tuple[str, ...]]
 """The keepers of each place."""
+Voter = str | tuple[str, str]
+"""A place, or else a seat's holder and the guest that shares it."""
+Voters = tuple[Voter, ...]
 
 _BLIND_STRIDE = 1000
 _STRIDES_AFTER_A_STOP = 5
@@ -23,29 +27,45 @@ def holding(places: Places, keepers: Container[str]) -> list[str]:
     return [place for place, names in places.items() if 2 * sum(name in keepers for name in names) > len(names)]
 
 
-def is_quorum(places: Places, voters: tuple[str, ...], keepers: Container[str]) -> bool:
-    return sum(place in voters for place in holding(places, keepers)) >= min(2, len(voters))
+def _holders(voter: Voter) -> tuple[str, ...]:
+    return (voter,) if isinstance(voter, str) else voter
 
 
-def agreed(places: Places, voters: tuple[str, ...], values: Mapping[str, float]) -> float:
+def names(voters: Voters) -> list[str]:
+    return [place for voter in voters for place in _holders(voter)]
+
+
+def is_shared(voters: Voters) -> bool:
+    return not all(isinstance(voter, str) for voter in voters)
+
+
+def votes(voters: Voters, places: Container[str]) -> int:
+    return sum(voter in places if isinstance(voter, str) else all(one in places for one in voter) for voter in voters)
+
+
+def is_quorum(places: Places, voters: Voters, keepers: Container[str]) -> bool:
+    return votes(voters, holding(places, keepers)) >= min(2, len(voters))
+
+
+def agreed(places: Places, voters: Voters, values: Mapping[str, float]) -> float:
     """The highest value that a whole quorum has reached. A keeper that is not listed counts as 0."""
-    by_place = sorted(
-        sorted(values.get(name, 0) for name in places[place])[(len(places[place]) - 1) // 2]
-        for place in voters
-        if place in places
-    )
-    needed = min(2, len(voters))
-    return by_place[-needed] if len(by_place) >= needed else 0
+
+    def reached(place: str) -> float:
+        keepers = places.get(place)
+        return sorted(values.get(name, 0) for name in keepers)[(len(keepers) - 1) // 2] if keepers else 0
+
+    by_seat = sorted(reached(voter) if isinstance(voter, str) else min(map(reached, voter)) for voter in voters)
+    return by_seat[-min(2, len(voters))] if voters else 0
 
 
-def safe_version(places: Places, voters: tuple[str, ...], held: Mapping[str, Version]) -> Version:
+def safe_version(places: Places, voters: Voters, held: Mapping[str, Version]) -> Version:
     return int(agreed(places, voters, held))
 
 
 def vouch_for(places: Places, keeper: str, witnesses: Container[str]) -> bool:
     """Whether every quorum that needed this keeper had one of the witnesses in it too."""
     silent = {name for names in places.values() for name in names if name not in witnesses} | {keeper}
-    held = holding(places, silent)
+    held = [*holding(places, silent), *(place for place, keepers in places.items() if not keepers)]
     return len(held) < 2 or not any(keeper in places[place] for place in held)
 
 

@@ -164,7 +164,8 @@ def of_journal(site: str, state: State | None, places: quorum.Places, tips: Tips
     if state is None or not tips:
         yield outage("No keeper answers with an epoch.", "Start the keepers and the first writer's scribe.")
         return
-    if site not in state.sites:
+    guest = state.seats.guest if state.seats.guest and state.seats.guest.name == site else None
+    if not (guest or site in state.sites) or not state.sites.keys() <= places.keys():
         yield outage(f"The journal's sites are {' and '.join(sorted(state.sites))}.", fix_for(quoted([SITES])))
         return
     if not decisive(places, tips):
@@ -178,7 +179,9 @@ def of_journal(site: str, state: State | None, places: quorum.Places, tips: Tips
         yield outage("It has not finished taking over, so it takes no writes.", "Start its stores.")
     if site == state.writer and state.alone:
         yield Problem(site, "It writes alone, so it takes no deletes.", "Bring a second place back.", "degraded")
-    if state.sites[site].standing != "member":
+    if guest and not state.filling:
+        yield outage("It may hold writes that were voided or given up.", f"Run `place remove {site}`.")
+    elif not guest and state.sites[site].standing != "member":
         yield outage(f"{site} has not rejoined since the last failover.", f"Run `rejoin --site {site}` first.")
 
 

@@ -30,7 +30,7 @@ _CLEARED_S = 8.0
 class Relay:
     def __init__(self, site: Site, name: str) -> None:
         self._site = site
-        self._holder = Holder(site.journal.places, site.name)
+        self._holder = Holder(site.journal.roster, site.name)
         self._sublessor = Sublessor(self._holder, clock.now())
         self._keepers = KeeperLink(
             site, f"{name} {secrets.token_hex(8)}", self._holder, self._note, lambda: self._sublessor.seen(clock.now())

@@ -11,6 +11,7 @@ from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.journal import Carriage, State
 from siteswitch.protocol.messages.keepers import Peek
 from siteswitch.protocol.messages.parcels import Delivered, Ship, Shipping
+from siteswitch.protocol.quorum import Voters
 from siteswitch.protocol.versions import Version, epoch_of
 from siteswitch.runtime import clock
 from siteswitch.runtime.retry import repeat
@@ -72,7 +73,7 @@ class Sender:
         if not holders.cancelled():
             self._site.tasks.spawn(self._site.network.call(scribe, Delivered(versions, holders.result()), _CALL_S))
 
-    def _new_courier(self, epoch: int, voters: tuple[str, ...]) -> Courier:
+    def _new_courier(self, epoch: int, voters: Voters) -> Courier:
         site, answers = self._site, lambda keeper: keeper not in self._silent
         courier = Courier(
             site.journal, site.tasks, epoch, voters, answers=answers, turn=self._turn, senders=self._senders

@@ -17,19 +17,24 @@ from siteswitch.network.calls import StoreFailed, Unreachable
 from siteswitch.payload import Payload
 from siteswitch.protocol.keys import Key, Revision
 from siteswitch.protocol.messages.transfers import Absent, Fetch, FetchStranded, Part, Wanted
+from siteswitch.replication.allowance import Allowance
 from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import fitting
 from siteswitch.runtime.faults import no_room
 from siteswitch.runtime.limiter import Priority
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
+from siteswitch.site.auditors import in_turn
 from siteswitch.stores.base import ObjectId
 from siteswitch.stores.cell import Cell
 
 _READS_ACROSS_THE_LINK = {"content": 128, "blobs": 16}
 """Each file in flight takes a connection, and so as large a share of the link as the journal has."""
 _HELD_S = 20.0
+_ROW_BYTES = 4 << 10
+"""A guess, since a head does not give its row's size."""
 _POLL_S = 0.01
+_STANDBY_S = 10.0
 _PATIENCE_S = 300.0
 """Replies queue for the link. The network itself notices an auditor that has died."""
 
@@ -133,38 +138,65 @@ class Sender:
         return self._compressor.compress(msgpack.encode(parts))
 
 
-async def _fetch(site: Site, call: Fetch | FetchStranded) -> list[Part | Absent] | None:
+async def _from_standby(site: Site, cell: int, item: Wanted) -> Part | Absent:
+    """For a guest. The writer may have lost a body unnoticed, and the standby may leave with the only copy."""
+    state, whole = site.journal.state, site.config.whole
+    standby = next(name for name in state.sites if name != state.writer)
+    for auditor in in_turn(whole, standby, cell) if standby in whole.places else ():
+        with contextlib.suppress(Unreachable):
+            return _parts_in(await site.network.call(auditor, Fetch(cell, [item], item.size + 1, 0), _STANDBY_S))[0]
+    return Absent.MISSING  # The guest then has a finding, which keeps it from taking a seat.
+
+
+async def _fetch(site: Site, call: Fetch | FetchStranded) -> bytes | None:
     """None if no auditor answers."""
     auditors = site.auditors[site.peer_name]
     # Where auditors outnumber cells the stores share the work. All the pieces of a body come from the same one.
     shared = call.channel == "content" and len(auditors) > (cells := len(site.stores.cells))
     try:
-        reply = await auditors.ask(call.cell + cells if shared else call.cell, call, _PATIENCE_S, (StoreFailed,))
+        return await auditors.ask(call.cell + cells if shared else call.cell, call, _PATIENCE_S, (StoreFailed,))
     except StoreFailed:
         raise
     except Unreachable:
         return None
+
+
+def _parts_in(reply: bytes) -> list[Part | Absent]:
     return _decode_parts(zstandard.decompress(reply))
 
 
 class _PeerSource:
-    def __init__(self, site: Site, cell: int, wait_s: float) -> None:
-        self._site, self._cell, self._wait_s = site, cell, wait_s
+    def __init__(self, site: Site, cell: int, wait_s: float, allowance: Allowance | None) -> None:
+        self._site, self._cell, self._wait_s, self._allowance = site, cell, wait_s, allowance
         self._stores = CellSource(site.peer.cells[cell], far=True)
 
     async def read(self, wanted: Sequence[Wanted], max_bytes: int) -> list[Part | Absent]:
-        parts = await _fetch(self._site, Fetch(self._cell, list(wanted), max_bytes, self._wait_s))
-        return await self._stores.read(wanted, max_bytes) if parts is None else parts
+        size = sum(item.span[1] if item.span else item.size or _ROW_BYTES for item in wanted) if self._allowance else 0
+        paid = await self._allowance.take(size) if self._allowance else 0
+        reply = await _fetch(self._site, Fetch(self._cell, list(wanted), max_bytes, self._wait_s))
+        if self._allowance:
+            self._allowance.settle(size, paid, size if reply is None else len(reply))
+        parts = await self._stores.read(wanted, max_bytes) if reply is None else _parts_in(reply)
+        if (
+            wanted[0].store != "rows"
+            and (state := self._site.journal.state_if_known())
+            and self._site.name not in state.sites
+        ):
+            absent = [index for index, part in enumerate(parts) if isinstance(part, Absent)]
+            found = await together(_from_standby(self._site, self._cell, wanted[index]) for index in absent)
+            for index, part in zip(absent, found, strict=True):
+                parts[index] = parts[index] if isinstance(part, Absent) else part
+        return parts
 
 
-def peer_source(site: Site, cell: Cell, wait_s: float = 0) -> Source:
+def peer_source(site: Site, cell: Cell, wait_s: float = 0, allowance: Allowance | None = None) -> Source:
     """The other site's copy of this cell. Its auditor waits so long for a body that is missing."""
-    return _PeerSource(site, cell.index, wait_s)
+    return _PeerSource(site, cell.index, wait_s, allowance)
 
 
 async def stranded_at_peer(site: Site, keys: Sequence[Key]) -> list[Revision]:
     """The keys are all of one cell."""
     cell = site.stores.shard_index(keys[0])
-    if (parts := await _fetch(site, FetchStranded(cell, list(keys)))) is None:
+    if (reply := await _fetch(site, FetchStranded(cell, list(keys)))) is None:
         return await site.peer.rows[cell].stranded(keys)
-    return [part for part in parts if isinstance(part, Revision)]
+    return [part for part in _parts_in(reply) if isinstance(part, Revision)]

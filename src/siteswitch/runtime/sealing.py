@@ -35,6 +35,19 @@ def delivered(key: bytes) -> bytes:
     return key + b"+"
 
 
+def in_use(key: bytes, generation: int) -> bytes:
+    """Kept beside a key that replaces the earlier ones, once both sites hold it."""
+    return key + b"#%d" % generation
+
+
+def _generation_of(entry: bytes) -> int:
+    return int(entry[_KEY_BYTES + 1 :]) if entry[_KEY_BYTES : _KEY_BYTES + 1] == b"#" else 0
+
+
+def generation(keys: Iterable[bytes]) -> int:
+    return max(map(_generation_of, keys), default=0)
+
+
 def is_shared(keys: Sequence[bytes]) -> bool:
     """Whether the other site has held the key to seal with."""
     key = agreed(keys)
@@ -43,7 +56,8 @@ def is_shared(keys: Sequence[bytes]) -> bool:
 
 def agreed(keys: Iterable[bytes]) -> bytes:
     """The key to seal with, if there is one."""
-    return min((key for key in keys if len(key) == _KEY_BYTES), default=b"")
+    usable = (entry for entry in keys if len(entry) == _KEY_BYTES or _generation_of(entry))
+    return min(usable, key=lambda entry: (-_generation_of(entry), entry), default=b"")[:_KEY_BYTES]
 
 
 def seal(key: bytes, names: bytes, values: Sequence[bytes]) -> bytes:
@@ -82,7 +96,7 @@ def _encrypt(key: bytes, name: bytes, plain: bytes) -> bytes:
 
 
 def _decrypt(keys: Iterable[bytes], name: bytes, sealed: bytes) -> bytes | None:
-    for key in keys if len(sealed) > _NONCE_BYTES else ():
+    for key in sorted(keys, key=_generation_of, reverse=True) if len(sealed) > _NONCE_BYTES else ():
         with contextlib.suppress(InvalidTag):
             return AESGCMSIV(key[:_KEY_BYTES]).decrypt(sealed[:_NONCE_BYTES], sealed[_NONCE_BYTES:], name)
     return None

@@ -52,7 +52,8 @@ def announce(term: Term, call: Announce) -> Version:
     if call.gone_back and not already_known:
         news = replace(news, owed=version)
         for name, other in term.state.sites.items():
-            if name != call.site and other.standing == "fenced":  # It had collected on marks that no longer hold.
+            # It had collected on marks that no longer hold.
+            if name != call.site and other.standing == "fenced" and call.site in term.state.sites:
                 term.amend_site(name, overcollected=True)
     incarnations, last_rollback = before.incarnations | {call.shard: news}, max(before.last_rollback, news.owed)
     return term.amend_site(call.site, urgent=True, incarnations=incarnations, last_rollback=last_rollback)
@@ -102,15 +103,20 @@ class Watermarks:
 
     def __init__(self, site: Site, term: Term) -> None:
         self._site, self._term, self._began_ms = site, term, term.last.elapsed_ms
-        shards = range(len(site.stores.cells))
-        self._reports = {
-            name: dict.fromkeys(shards, (known.marks, known.reported_ms)) for name, known in term.state.sites.items()
-        }
+        self._reports: dict[str, dict[int, tuple[dict[Lane, Version], int]]] = {}
+        for name in term.state.sites:
+            self._reports_of(name)
         self._standing_in: dict[int, asyncio.Task[None]] = {}
         self._searching = asyncio.Lock()
 
+    def _reports_of(self, name: str) -> dict[int, tuple[dict[Lane, Version], int]]:
+        if name not in self._reports:
+            known = self._term.state.sites[name]
+            self._reports[name] = dict.fromkeys(range(len(self._site.stores.cells)), (known.marks, known.reported_ms))
+        return self._reports[name]
+
     def hear(self, call: Marks) -> Version:
-        term, reports = self._term, self._reports[call.site]
+        term, reports = self._term, self._reports_of(call.site)
         if call.site != term.state.writer and term.state.sites[call.site].standing == "fenced":
             return term.last.version  # Its auditors have yet to stop, and may count in a history of their own.
         shards = dict.fromkeys(reports, call.marks) if call.shards is None else call.shards
@@ -133,7 +139,7 @@ class Watermarks:
             return term.last.version
         if not term.state.is_recovering and not term.state.voids:
             # The next heartbeat carries it. Forty auditors would otherwise put the whole state in every entry.
-            term.state = replace(term.state, sites=term.state.sites | {call.site: after})
+            term.state = term.state.with_site(call.site, after)
             return term.last.version
         version = term.amend_site(call.site, urgent=False, **changes)
         self._forget_voids()

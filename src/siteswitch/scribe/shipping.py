@@ -26,14 +26,19 @@ async def keep_channels_open(site: Site) -> None:
 
 class Shipper:
     def __init__(self, site: Site, term: Term) -> None:
-        self._term, self._places, state = term, site.journal.places, term.state
-        apart_s = paces.beat_s(len(site.config.places[site.name].relays))
-        self._courier = Courier(
-            site.journal, term.tasks, state.epoch, state.voters, answers=lambda name: name in term.held, apart_s=apart_s
-        )
+        self._site, self._term = site, term
+        self._courier = self._new_courier()
         self._relayed: dict[tuple[Version, ...], Holders] = {}
         """By the very versions that were sent, so that no holder is credited with another shipment's."""
-        term.on_round_trip = self._courier.note_round_trip
+
+    def _new_courier(self) -> Courier:
+        site, term, state = self._site, self._term, self._term.state
+        apart_s = paces.beat_s(len(site.config.places[site.name].relays))
+        courier = Courier(
+            site.journal, term.tasks, state.epoch, state.voters, answers=lambda name: name in term.held, apart_s=apart_s
+        )
+        term.on_round_trip = courier.note_round_trip
+        return courier
 
     async def handle(self, call: Ship | Shipping | Delivered) -> list[Carriage | None] | None:
         if isinstance(call, Delivered):
@@ -47,6 +52,8 @@ class Shipper:
             return None
         if isinstance(call, Shipping):
             return await self._answer(versions, ours, call.pins, self._holders_of(call.versions))
+        if self._courier.voters != self._term.state.voters:
+            self._courier = self._new_courier()
         holders = self._courier.send([parcel for parcel in call.parcels if parcel[0] in ours])
         try:
             return await self._answer(versions, ours, call.pins, holders)
@@ -90,5 +97,5 @@ class Shipper:
 
     def _carriage(self, holders: list[str]) -> Carriage:
         """The most that their puts may count on. Only this epoch's voters count, whichever a relay took them to be."""
-        places = [place for place in quorum.holding(self._places, holders) if place in self._term.state.voters]
-        return Carriage.EARLY if len(places) >= 2 else Carriage.BARE
+        places = quorum.holding(self._site.journal.roster, holders)
+        return Carriage.EARLY if quorum.votes(self._term.state.voters, places) >= 2 else Carriage.BARE

@@ -130,7 +130,7 @@ class Placer:
         return entry
 
     async def _withdraw(self, call: Withdraw) -> Version:
-        term, places = self._term, self._site.journal.places
+        term, places = self._term, self._site.journal.roster
 
         def refuse() -> None:
             own = (i for i in self._placed() if i.placement and i.placement.backend == call.backend)

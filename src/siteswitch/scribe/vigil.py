@@ -62,7 +62,7 @@ class Vigil:
         now, state = clock.now(), self._journal.state
         self._missed_at |= {keeper: now for keeper, tip in self._journal.tips.items() if tip.silent_s > _UNHEARD_S}
         missing = {keeper for keeper, at in self._missed_at.items() if now - at < _LATELY_S}
-        if state.epoch != self._epoch or not quorum.is_quorum(self._journal.places, state.voters, missing):
+        if state.epoch != self._epoch or not quorum.is_quorum(self._journal.roster, state.voters, missing):
             return False
         # A failover keeps its scribe busy, and would have to begin again under another.
         settled_in = now - self._epoch_began > _SETTLING_IN_S and state.promoted

@@ -188,7 +188,7 @@ async def _take_rows(site: Site, cell: Cell, theirs: Record, tally: Tally) -> Ve
         await rows.set_bookmark(_CURSOR, "")
         await _take_records(site, cell, theirs, voids, abandoned)
         reached = _Reached(mark)
-    decided, mark, remaining = mark, reached.mark, _pages_to_the_end(source, reached.key)
+    decided, mark, remaining = _decided(site, mark), reached.mark, _pages_to_the_end(source, reached.key)
 
     async def stage() -> AsyncIterator[list[Wanted]]:
         nonlocal decided
@@ -198,7 +198,7 @@ async def _take_rows(site: Site, cell: Cell, theirs: Record, tally: Tally) -> Ve
             heads = [head for head in page if head.version <= mark or not is_row(head.key)]
             # The journal may yet take an undecided write out, and its key then needs the revisions beneath it.
             undecided = await _histories(source, [head for head in heads if head.version > decided])
-            decided = (await _expect_lasting(source, theirs)).mark("rows")
+            decided = _decided(site, (await _expect_lasting(source, theirs)).mark("rows"))
             await rows.copy_in(undecided)
             await rows.copy_in(await _tombstones(source, heads))
             # Adopted rows come as they were at the mark. Later transactions may be undecided, and are in the journal.
@@ -215,6 +215,15 @@ async def _take_rows(site: Site, cell: Cell, theirs: Record, tally: Tally) -> Ve
         await rows.set_bookmark(_CURSOR, "" if reached.key == before else json.encode(reached).decode())
         if reached.key == before:
             return mark
+
+
+def _decided(site: Site, mark: Version) -> Version:
+    """No write up to here will be taken out, given the source's mark. A guest's source is only one of two sites that
+    may take over, and a failover to the other takes out what that one lacks."""
+    state = site.journal.state
+    if site.name in state.sites:
+        return mark
+    return min(mark, *(max(member.verified, site.journal.tip.start) for member in state.sites.values()))
 
 
 async def _pages_to_the_end(source: Rows, after: Key | None) -> AsyncIterator[list[Head]]:

@@ -11,6 +11,7 @@ from siteswitch.protocol.findings import Ending, end
 from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Body, Head
 from siteswitch.protocol.versions import Version
+from siteswitch.replication.allowance import Allowance
 from siteswitch.replication.evict import evict_if_possible
 from siteswitch.replication.parcels import carries, put_back_carried
 from siteswitch.replication.restore import copy_back
@@ -47,7 +48,8 @@ async def fetch(
 ) -> int:
     """Returns how many were copied."""
     copied = 0
-    async with aclosing(transfer(peer_source(job.site, job.cell), job.cell, wanted)) as steps:
+    source = peer_source(job.site, job.cell, allowance=Allowance(job.site))
+    async with aclosing(transfer(source, job.cell, wanted)) as steps:
         async for step in steps:
             bodies = [
                 Intent(item.key, item.version, body=Body(item.store, item.size, item.digest))

@@ -20,8 +20,10 @@ log = logging.getLogger(__name__)
 
 
 def may_clear(job: Job) -> bool:
-    """While the other site is fenced or rejoining, a stray may yet turn out to be a stranded write's."""
-    return job.site.journal.state.sites[job.site.peer_name].standing in ("member", "abandoned")
+    """While the other site is fenced or rejoining, a stray may yet turn out to be a stranded write's. A guest
+    clears none, since it may still share its store with a site whose rows it does not ask."""
+    sites = job.site.journal.state.sites
+    return job.site.name in sites and sites[job.site.peer_name].standing in ("member", "abandoned")
 
 
 async def clear_strays(job: Job, store: BodyStore, cursor: str) -> Walk:

@@ -22,6 +22,7 @@ from siteswitch.stores.sharded import Stores
 @dataclass
 class Site:
     config: Config
+    """It is `narrowed` to this site, its peer and the witness."""
     name: str
     stores: Stores
     peer: Stores
@@ -40,16 +41,31 @@ class Site:
     trailed_at: float = -math.inf
     """When one of its followers was last seconds behind the other site."""
 
+    on_reseating: list[Callable[[], None]] = field(default_factory=list)
+    """Each is called once `config` and `peer` have changed."""
+
     @classmethod
     def assemble(cls, config: Config, name: str, network: Network, own: SiteStores, peer: SiteStores) -> "Site":
+        """`peer` belongs to the other site of `config`, if that is narrowed."""
         tasks = Tasks()
         stores, journal = Stores(own), Journal(config, name, network, tasks)
         stores.known_state = journal.state_if_known
-        site = cls(config, name, stores, Stores(peer), journal, network, tasks)
+        view = journal.members.view() if config.whole is config else config
+        site = cls(view, name, stores, stores, journal, network, tasks)
+        site.connect_peer(peer)
+        return site
+
+    def connect_peer(self, peer: SiteStores) -> None:
+        self.peer = Stores(peer)
+        self.__dict__.pop("auditors", None)
         for rows in peer.rows:
             if act_for := getattr(rows, "act_for", None):
-                act_for(site.writing_epoch)
-        return site
+                act_for(self.writing_epoch)
+
+    @property
+    def unlisted(self) -> str:
+        """A site that has a seat, and that the configuration does not list."""
+        return next((name for name in self.journal.members.seating.sites if name not in self.config.whole.places), "")
 
     def writing_epoch(self) -> int:
         """0 unless this site writes, as far as this process knows. Only the writer may change the other's rows."""
@@ -70,7 +86,8 @@ class Site:
         return self.config.peer_of(self.name)
 
     def candidate(self, mandate: Mandate) -> Candidate:
-        return Candidate(self.journal.places, self.config.sites, self.config.first_writer, self.name, mandate)
+        whole = self.config.whole
+        return Candidate(self.journal.roster, whole.sites, whole.first_writer, self.name, mandate)
 
     def knows_every_write(self, tips: Tips) -> bool:
         """A quorum's tips do, unless a site may have been told to go on without them."""

@@ -35,14 +35,13 @@ def movable(stores: Stores) -> Iterator[tuple[str, Movable]]:
     return ((cache_name(index), cache) for index, cache in enumerate(stores.caches) if _is_movable(cache))
 
 
-def expect_claimed_servers(site: Site) -> None:
-    def claimed(of: str, node: str) -> str:
+def expect_claimed_servers(site: Site, of: str) -> None:
+    def claimed(node: str) -> str:
         state = site.journal.tip.state
         return cache_lists.servers(state.sites[of].required).get(node, "") if state else ""
 
-    for of in site.config.sites:
-        for node, cache in movable(site.stores_of(of)):
-            cache.claimed = partial(claimed, of, node)
+    for node, cache in movable(site.stores_of(of)):
+        cache.claimed = partial(claimed, node)
 
 
 async def claim_server(site: Site, index: int) -> None:

@@ -12,6 +12,7 @@ from siteswitch.config.fingerprint import Digests, local_settings, nodes_key, sh
 from siteswitch.network.calls import Network, Unreachable
 from siteswitch.network.rotation import in_use
 from siteswitch.protocol.cases import Problem
+from siteswitch.protocol.levels import LEVEL
 from siteswitch.protocol.messages.readiness import Describe, Process
 from siteswitch.protocol.rollout import SHARD_ORDER, UNLOADABLE, quoted
 from siteswitch.runtime.latest import Latest
@@ -25,7 +26,9 @@ _AGAIN_S = 1.0
 
 async def describe(network: Network, config: Config, node: str, local: Digests) -> Process | str:
     """The node's own words, or why there are none."""
-    *_, at = config.find(node)
+    if node not in config.whole.node_names():
+        return "the configuration no longer lists it"
+    *_, at = config.whole.find(node)
     try:
         process = await network.call(node, Describe(local), ANSWER_S)
     except Unreachable as error:
@@ -55,7 +58,7 @@ def _reorders_shards(loaded: Config, edited: Config) -> bool:
 
 class Introspection:
     def __init__(self, config: Config, name: str, place: str, role: str, network: Network, tasks: Tasks) -> None:
-        self._config, self._network = config, network
+        self._config, self._network, self._edition = config.whole, network, config.edition
         self._name, self._place, self._role = name, place, role
         self._shared, self.local = shared_settings(config), self._local_settings(config)
         self._tokens = dict(config.tokens)
@@ -76,10 +79,11 @@ class Introspection:
                 for node in nodes
             ]
         unreachable = await self._unreachable.get(_AGAIN_S) if self._doubted else None
-        if self._tokens != self._config.tokens:  # SIGHUP has replaced them.
-            self._tokens, self.local = dict(self._config.tokens), self._local_settings(self._config)
+        if (self._tokens, self._edition) != (self._config.tokens, self._config.edition):  # Those change in place.
+            self._tokens, self._edition = dict(self._config.tokens), self._config.edition
+            self._shared, self.local = shared_settings(self._config), self._local_settings(self._config)
         identity = self._name, self._place, self._role, VERSION
-        process = Process(*identity, self._shared, self.local, self._changes(), unreachable or {})
+        process = Process(*identity, self._shared, self.local, self._changes(), unreachable or {}, level=LEVEL)
         process.days_left, process.own_problems = await self._files.get(_AGAIN_S, _AGAIN_S) or (None, [])
         return process
 

@@ -24,7 +24,7 @@ from siteswitch.site.snapshot import Snapshot
 from siteswitch.site.trials import parts_of
 from siteswitch.stores.base import Rows, StoreError
 from siteswitch.stores.cell import Cell
-from siteswitch.stores.ownership import Owned, Ownership
+from siteswitch.stores.ownership import Foreign, Owned, Ownership
 from siteswitch.stores.sharded import Stores
 
 _ASK_S = 0.5
@@ -37,7 +37,10 @@ def expect_owners(site: Site, of: str, stores: Stores) -> None:
     named = Latest(site.tasks, partial(_ask_keepers, site))
 
     async def expected(owner: Owner) -> Owner:
-        return replace(owner, deployment=named.value or await named.get(_ASK_S, 0, _NAMING_S + _ASK_S) or "")
+        deployment = named.value or await named.get(_ASK_S, 0, _NAMING_S + _ASK_S) or ""
+        if unlisted := site.unlisted:  # It could not ask that site, and would take its silence for an answer.
+            raise Foreign(f"the journal's sites include {unlisted}, which this configuration does not list. Add it")
+        return replace(owner, deployment=deployment)
 
     def announced(shard: int) -> Incarnation | None:
         try:
@@ -63,6 +66,8 @@ async def _ask_keepers(site: Site) -> str:
         if clock.now() > deadline or not any(tip.state for tip in tips.values()):
             break
         await asyncio.sleep(0.05)
+    for tip in tips.values():
+        site.journal.members.note(tip.last, tip.state)
     return named(tips)
 
 

@@ -318,6 +318,6 @@ class ExactBucket:
 class AdoptedBucket(ExactBucket):
     def __init__(self, config: Config, kind: str) -> None:
         source = config.adopt.buckets[kind]
-        blobs = config.places[source.site].blobs
+        blobs = config.whole.places[source.site].blobs
         assert blobs
         super().__init__(blobs, source.bucket, source.prefix, acls=config.kinds[kind].public_acls)

@@ -77,6 +77,15 @@ def expect_writes(trial: Trial, when: str) -> None:
     trial.expect(trial.wait_until(all_taken), f"pages and files are written {when}")
 
 
+def expect_no_failed_write(trial: Trial) -> None:
+    writes = [call for call in trial.calls() if call.method != "GET"]
+    # Those four are answers to what was asked: another site writes, nothing to delete, a lost race, a false condition.
+    failed = Counter(
+        f"{w.method} {w.status} at {w.site}" for w in writes if not (w.acknowledged or w.status in (307, 404, 409, 412))
+    )
+    trial.expect(not failed, f"none of {len(writes)} writes fails", dict(failed))
+
+
 def findings(trial: Trial, failover: Step) -> Counter[str]:
     return Counter(line.finding for line in trial.report(failover).findings)
 

@@ -140,7 +140,7 @@ def new_witness(trial: Trial) -> None:
     """A witness is added while the site runs, and then replaced by an empty one. Each carries a failover."""
     with trial.load():
         time.sleep(2)
-        trial.fault("add_witness")
+        trial.fault("add", "witness", witness=True)
         for node in trial.info["nodes"]:
             if node["role"] in PRODUCT_ROLES:
                 trial.fault("kill", node["name"])

@@ -69,6 +69,12 @@ class Trial:
     def standby(self) -> str:
         return self.target.other(self.writer)
 
+    def aim_at(self, *sites: str) -> None:
+        """Later loads and readings go to these sites. The first that does not write is taken for the standby."""
+        self.info = self.lab.info()
+        self.target = dataclasses.replace(self.target, urls={name: self.info["sites"][name]["urls"] for name in sites})
+        self.status = Watch(self.info).status
+
     def note(self, step: Step) -> Step:
         with self._lock:
             record.append(self.folder / "steps.jsonl", [step], Step)

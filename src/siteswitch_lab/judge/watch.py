@@ -27,7 +27,7 @@ class Watch:
 
 def is_steady(status: dict[str, Any], *, drained: bool) -> bool:
     """One site writes, the other follows closely, and no operation runs."""
-    sites = status.get("sites", {}).values()
+    sites = [site for site in status.get("sites", {}).values() if site["state"] != "guest"]
     if sorted(site["state"] for site in sites) != ["standby", "writer"] or status["operation"] is not None:
         return False
     stores = next(site for site in sites if site["state"] == "standby")["stores"].values()

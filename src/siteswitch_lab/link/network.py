@@ -19,7 +19,7 @@ from siteswitch_lab.link.conditions import STORES, Conditions
 from siteswitch_lab.link.gate import Gate
 from siteswitch_lab.link.pipe import Pipe
 from siteswitch_lab.link.relay import Caller, Path, limit_buffer
-from siteswitch_lab.plan import HARNESS_ROLES, SITES, Node, peer_of
+from siteswitch_lab.plan import HARNESS_ROLES, Node, peer_of
 from siteswitch_lab.scale.service import listen
 from siteswitch_lab.servers.cassandra import broadcast_host, signature_of
 
@@ -35,16 +35,29 @@ Route = Callable[[bytes], Path | None]
 
 class Network:
     def __init__(self, folder: Folder) -> None:
-        self._folder, self._plan = folder, folder.plan
-        self._pipes = {pair: Pipe() for pair in itertools.product(self._plan.places, repeat=2)}
-        names = ["control", "rows", "content", "blobs", *(f"cache at {site}" for site in SITES)]
-        self._gates = {name: Gate(self._wake, partial(self._is_busy, name)) for name in names}
+        self._folder, self._planned_at, self._plan = folder, 0, folder.plan
+        self._pipes: dict[tuple[str, str], Pipe] = {}
+        self._gates: dict[str, Gate] = {}
+        self._lay_pipes()
+        self._addresses: set[tuple[str, int]] = set()
         self._servers: list[asyncio.Server] = []  # uvloop closes a server that nothing refers to.
         self._callers: set[Caller] = set()
         self._conditions = conditions.read(folder) if self._plan.block else Conditions()
         self._writers: set[str] = set()
         roles = {node.role for node in self._plan.local}
         self._carried = STORES if self._plan.block or "auditor" in roles else roles
+
+    def _lay_pipes(self) -> None:
+        for pair in itertools.product(self._plan.places, self._plan.places):
+            self._pipes.setdefault(pair, Pipe())
+        for name in ("control", "rows", "content", "blobs", *(f"cache at {site}" for site in self._plan.sites)):
+            self._gates.setdefault(name, Gate(self._wake, partial(self._is_busy, name)))
+
+    async def _take_in_new_places(self) -> None:
+        if (stamp := self._folder.plan_file.stat().st_mtime_ns) != self._planned_at:
+            self._planned_at, self._plan = stamp, Folder(self._folder.path).plan
+            self._lay_pipes()
+            await self._stand_between_places()
 
     async def serve(self) -> None:
         self._apply()
@@ -84,6 +97,10 @@ class Network:
         return partial(self._fixed_route, self._path(place, place, node))
 
     async def _listen(self, address: tuple[str, int], node: Node, service: str, route: Route) -> None:
+        if address in self._addresses:
+            return
+        self._addresses.add(address)
+
         def accept() -> Caller:
             caller = Caller(node.name, (node.host, node.port(service)), route)
             self._callers.add(caller)
@@ -121,6 +138,8 @@ class Network:
 
     async def _answer(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         self._forget(msgspec.json.decode(await reader.readline(), type=set[str]))
+        if self._plan.block:
+            await self._take_in_new_places()
         if self._plan.block and (wanted := conditions.read(self._folder)) != self._conditions:
             self._conditions = wanted
             self._writers = await self._find_writers()
@@ -151,7 +170,7 @@ class Network:
             if store != "cache":
                 self._gates[store].set(lag, stalled, wanted.rtt_ms / 1000)
                 continue
-            for site in SITES:
+            for site in self._plan.sites:
                 standby = site not in self._writers
                 self._gates[f"cache at {site}"].set(lag if standby else 0, stalled and standby, 0)
         for (a, b), pipe in self._pipes.items():

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import psutil
 
-from siteswitch_lab import configs
+from siteswitch_lab import configs, releases
 from siteswitch_lab.processes import python_environment
 from siteswitch_lab.servers.base import Server
 
@@ -20,7 +20,9 @@ class Product(Server):
 
     def environment(self) -> dict[str, str]:
         self.skew_clock(None)
-        return python_environment(_SKEW) | {"SITESWITCH_LAB_CLOCK": str(self._clock)}
+        return python_environment(_SKEW, *releases.path_for(self.folder, self.node.name)) | {
+            "SITESWITCH_LAB_CLOCK": str(self._clock)
+        }
 
     def skew_clock(self, offset_s: float | None) -> None:
         """With None, it only makes sure that there is an offset. The offset outlives restarts."""

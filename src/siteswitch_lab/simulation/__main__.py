@@ -27,6 +27,7 @@ def _seeds(text: str) -> range:
 @click.option("--repair", is_flag=True, help="Repair at once in every seed, not only in half of those from 200 on.")
 @click.option("--bursts", is_flag=True, help="In place of the storm, end bursts of resends with disasters.")
 @click.option("--armed", is_flag=True, help="In place of the storm, keep a failover armed and lose the writer.")
+@click.option("--newcomers", is_flag=True, help="Also replace the standby and the witness during the storm.")
 def main(
     seeds: range,
     jobs: int,
@@ -37,6 +38,7 @@ def main(
     repair: bool,
     bursts: bool,
     armed: bool,
+    newcomers: bool,
     replication: Way,
 ) -> None:
     """Run the harness under simulated faults, and exit 1 if a promise was broken."""
@@ -49,7 +51,7 @@ def main(
     elif armed:
         outcomes = run_armed(seeds, jobs, trace, _CARRY[carry])
     else:
-        outcomes = run_seeds(seeds, jobs, trace, lose_data, _CARRY[carry], repair, replication)
+        outcomes = run_seeds(seeds, jobs, trace, lose_data, _CARRY[carry], repair, replication, newcomers)
     for outcome in outcomes:
         times += outcome.reached
         runs.update(outcome.reached.keys())

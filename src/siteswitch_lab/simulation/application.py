@@ -217,7 +217,7 @@ def offences(world: World, gone: set[Version]) -> Iterator[str]:
         databases = (site.rows[0] for site in sites.values())
         return any(rows.lost_to_a_restore(version) or _is_unknowable(world, rows, voids, version) for rows in databases)
 
-    for name, site in sites.items():
+    for name, site in world.members.items():
         rows = site.rows[0]
         for key, version, why in (*_broken(world, rows), *((r.key, r.version, w) for r, w in _lacking(world, rows))):
             is_accounted = version <= listed.get(key, 0) or _was_replaced(world, rows, key, version)
@@ -229,7 +229,7 @@ def offences(world: World, gone: set[Version]) -> Iterator[str]:
             yield f"the refused transaction {show(one.revisions[0].version)} took effect"
     unsettled = {row.key for one in world.transactions for row in one.revisions if row.version in gone}
     for key in ((KIND, name) for name in _NAMES):
-        if key not in unsettled and len({site.rows[0].head(key) for site in sites.values()}) > 1:
+        if key not in unsettled and len({site.rows[0].head(key) for site in world.members.values()}) > 1:
             yield f"the sites differ in {key[1]}"
     yield from _lost_updates(world, listed)
     if conflict := next((line for line in findings if line.stranded and not is_touched(line.stranded)), None):

@@ -102,7 +102,7 @@ class Custody:
         state = self._world.state()
         if not (state and self._storage.committed[later.version].origin):
             return True
-        kept = [site for name, site in self._storage.sites.items() if state.sites[name].standing != "abandoned"]
+        kept = [site for name, site in self._world.members.items() if state.sites[name].standing != "abandoned"]
         return all(site.shard(later.key).newest_held.get(later.key, 0) >= later.version for site in kept)
 
     def _was_let_go(self, write: Revision) -> bool:

@@ -10,7 +10,6 @@ from siteswitch.protocol import operations
 from siteswitch.protocol.versions import ORIGIN
 from siteswitch_lab.simulation.clients import FILES, KEYS, PAGES, Clients
 from siteswitch_lab.simulation.faults import Faults
-from siteswitch_lab.simulation.layout import SITES
 from siteswitch_lab.simulation.operator import Operator
 from siteswitch_lab.simulation.servers import at_once
 from siteswitch_lab.simulation.world import World
@@ -84,7 +83,7 @@ async def give_mistaken_orders(world: World, clients: Clients, faults: Faults, o
 
 async def audit_a_stray_file(world: World, clients: Clients, faults: Faults, operator: Operator) -> None:
     """Someone puts an object straight into a blob store."""
-    blobs = world.storage.sites[world.dice("stray").choice(SITES)].bodies["blobs"]
+    blobs = world.storage.sites[world.dice("stray").choice(world.sites)].bodies["blobs"]
     at_once(blobs.put((("media", "stray"), ORIGIN), Payload(b"stray")))
     await operator.order(operations.Audit(), 25)
     await operator.order(operations.Reconcile(), 25)
@@ -180,7 +179,7 @@ async def restart_behind_a_cut(world: World, clients: Clients, faults: Faults, o
     if dice.random() < 0.5:
         await operator.order(operations.Failover(operator.standby), 15)
     with contextlib.ExitStack() as later:
-        await operator.go_alone(dice.choice(SITES), later)
+        await operator.go_alone(dice.choice(world.sites), later)
         await asyncio.sleep(10 * dice.random())
 
 

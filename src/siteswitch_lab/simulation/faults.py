@@ -98,7 +98,7 @@ class Faults:
         """The places lose power."""
         world = self._world
         names = [name for place in places for name in world.named(place)]
-        servers = [server for place in places if place in SITES for server in self._servers(place)]
+        servers = [server for place in places if place in world.storage.sites for server in self._servers(place)]
         with self._in_force("power loss", places):
             for name in names:
                 world.kill(name, silently=True)
@@ -157,7 +157,7 @@ class Faults:
         return [server for name, group in servers.items() if role in (None, name) for server in group]
 
     def _draw_store(self) -> list[Server]:
-        site = self._dice.choice(SITES)
+        site = self._dice.choice(self._world.config.sites)
         server = self._dice.choice([server for server in self._servers(site) if server.role != "casebook"])
         databases = zip(self._servers(site, "rows"), self._servers(site, "casebook"), strict=True)
         return [server, *(casebook for rows, casebook in databases if rows is server)]
@@ -271,7 +271,7 @@ class Faults:
 
     async def _cache_restart(self) -> None:
         """It comes back empty, or from a snapshot."""
-        for server in self._servers(self._dice.choice(SITES), "cache")[:1]:
+        for server in self._servers(self._dice.choice(self._world.config.sites), "cache")[:1]:
             mark, entries = server.store.mark, dict(server.store.entries)
             await self._a_while()
             with self._in_force("cache restart", server.process.name), self._down([server]):
@@ -313,13 +313,13 @@ class Faults:
     def _is_last_copy(self) -> bool:
         """The other site has been given up on, or the journal has been collected past it."""
         world = self._world
-        other, state = world.config.peer_of(self.forgetful_site), world.state()
+        other, state = world.peer_of(self.forgetful_site), world.state()
         marks = [rows.tables.marks[lane] for rows in world.storage.sites[other].rows for lane in ("rows", "tombstones")]
         abandoned = bool(state and state.sites[other].standing == "abandoned")
         return abandoned or min(map(min, marks)) < world.journal_start()
 
     async def _bodies_wiped(self) -> None:
-        [server] = self._servers(self._dice.choice(SITES), self._dice.choice(["content", "blobs"]))
+        [server] = self._servers(self._dice.choice(self._world.config.sites), self._dice.choice(["content", "blobs"]))
         if self._dice.random() < 0.5:
             with self._in_force(f"{server.role} wiped", server.process.name):
                 server.store.wipe()
@@ -328,7 +328,7 @@ class Faults:
                 server.store.lose([object_ for object_ in server.store.objects if self._dice.random() < 0.6])
 
     async def _body_damaged(self) -> None:
-        [server] = self._servers(self._dice.choice(SITES), self._dice.choice(["content", "blobs"]))
+        [server] = self._servers(self._dice.choice(self._world.config.sites), self._dice.choice(["content", "blobs"]))
         for object_ in list(server.store.objects)[-3:]:
             with self._in_force("a body corrupted", f"{server.process.name} {object_}"):
                 server.store.garble(object_)

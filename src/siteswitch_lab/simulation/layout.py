@@ -9,6 +9,7 @@ from siteswitch.config import Config, Kind, Node, Place, Retention, RowsConfig, 
 from siteswitch_lab.plan import WAYS, Way
 
 SITES = ("east", "west")
+NEW_SITE, NEW_WITNESS = "north", "observer"
 MIXED, ALL = 1_000, 256 << 10
 """Values of `carry_bytes`. The clients pad a third of their puts beyond the first."""
 
@@ -38,6 +39,8 @@ class Layout:
     carry_bytes: int = 0
     replication: Way = "stores"
     at_risk_seconds: float | None = None
+    newcomers: bool = False
+    """A third site and a second witness are there, for `World.list_newcomers`."""
 
     @property
     def caches_by_shard(self) -> bool:
@@ -61,7 +64,7 @@ class Layout:
             relays=dice.choices([0, 1, 2], [4, 1, 1])[0],
         )
 
-    def config(self) -> Config:
+    def config(self, *, with_newcomers: bool = False) -> Config:
         def nodes(place: str, role: str, count: int) -> dict[str, Node]:
             return {f"{place}-{role}-{index}": Node(address="simulated:1") for index in range(count)}
 
@@ -74,10 +77,12 @@ class Layout:
                 relays=nodes(site, "relay", self.relays),
                 rows=[RowsConfig(primary="simulated", password=Secret(""))] * self.shards,
             )
-            for site in SITES
+            for site in (*SITES, *([NEW_SITE] if with_newcomers else []))
         }
         if self.witness:
             places["witness"] = Place(keepers=nodes("witness", "keeper", 1))
+            if with_newcomers:
+                places[NEW_WITNESS] = Place(keepers=nodes(NEW_WITNESS, "keeper", 1))
         return Config(
             format=1,
             first_writer=SITES[0],

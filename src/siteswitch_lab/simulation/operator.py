@@ -89,7 +89,7 @@ class Operator:
 
     @property
     def standby(self) -> str:
-        return self.world.config.peer_of(self.writer)
+        return self.world.peer_of(self.writer)
 
     async def work_until(self, moment: float) -> None:
         dice = self._dice
@@ -187,7 +187,7 @@ class Operator:
         dice, state = self._dice, self.world.state()
         switch = asyncio.create_task(self.order(operations.Switch(self.standby, drain_timeout_s=5), 15))
         await asyncio.sleep(10 * self.world.layout.round_trip_seconds * dice.random())
-        site, epoch = dice.choice(SITES), state.epoch if state and dice.random() < 0.3 else None
+        site, epoch = dice.choice(self.world.sites), state.epoch if state and dice.random() < 0.3 else None
         rivals: list[AnyOrder] = [operations.Failover(site, expect_epoch=epoch)] * 3
         await self.order(dice.choice([*rivals, operations.Switch(site, 5, 5, epoch), operations.Abort()]), 15)
         await switch

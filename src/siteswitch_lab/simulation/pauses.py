@@ -13,9 +13,8 @@ from bisect import bisect
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from siteswitch.protocol import operations
+from siteswitch.protocol import operations, quorum
 from siteswitch_lab.simulation.clients import KEYS, Attempt
-from siteswitch_lab.simulation.layout import SITES
 from siteswitch_lab.simulation.operator import Command
 from siteswitch_lab.simulation.world import World
 
@@ -50,11 +49,11 @@ def _down_until(fence: float, attempts: list[Attempt]) -> float:
 class PauseWatch:
     def __init__(self, world: World, commands: list[Command]) -> None:
         self._world, self._commands = world, commands
-        self._disabled_at = dict.fromkeys(SITES, -_RECOVERY_SECONDS)
-        self._scribes = {site: world.named(site, "scribe")[0] for site in SITES}
+        self._disabled_at = dict.fromkeys(world.storage.sites, -_RECOVERY_SECONDS)
+        self._scribes = {site: f"{site}-scribe-0" for site in world.storage.sites}
         """The one that was last in office."""
         self._fences: list[_Pause] = []
-        self._hindered: dict[str, list[float]] = {site: [] for site in SITES}
+        self._hindered: dict[str, list[float]] = {site: [] for site in world.storage.sites}
         """The ticks at which no switch could have gone back to that site."""
 
     async def run(self) -> None:
@@ -63,7 +62,7 @@ class PauseWatch:
             await asyncio.sleep(_TICK_SECONDS)
             if state := world.state():
                 self._scribes[state.writer] = state.scribe
-            self._disabled_at |= {site: world.loop.now for site in SITES if not self._can_write(site)}
+            self._disabled_at |= {site: world.loop.now for site in world.sites if not self._can_write(site)}
             for site in {fence.site for fence in self._fences}:
                 if not self._can_go_back(site):
                     self._hindered[site].append(world.loop.now)
@@ -127,7 +126,10 @@ class PauseWatch:
             return False
         databases = world.storage.sites[site].servers["rows"]
         scribe = world.process(self._scribes[site])
-        places = sum(self._reaches_keepers(site, place) for place in world.config.places)
+        reached = [place for place in world.config.places if self._reaches_keepers(site, place)]
+        state = world.state() if world.layout.newcomers else None
+        seats = state.voters if state and len(state.voters) > 2 else (state and (*world.sites, state.seats.witness))
+        places = quorum.votes(seats, reached) if seats else len(reached)
         return all(not s.down and s.process.running for s in databases) and scribe.running and places >= 2
 
     def _reaches_keepers(self, site: str, place: str) -> bool:

@@ -20,7 +20,7 @@ from siteswitch.protocol.operations import Rejoin
 from siteswitch.protocol.versions import ORIGIN
 from siteswitch.runtime import clock
 from siteswitch_lab.plan import Way
-from siteswitch_lab.simulation import armed, bursts, paths
+from siteswitch_lab.simulation import armed, bursts, newcomers, paths
 from siteswitch_lab.simulation.application import run_application
 from siteswitch_lab.simulation.clients import Clients
 from siteswitch_lab.simulation.custody import Custody
@@ -65,6 +65,8 @@ async def storm(
     world.events.say(f"stores lose data: {faults.loses_data}")
     operator.repairs_at_once = repair or (world.seed not in LOSS_PATH and world.dice("early repair").random() < 0.5)
     background = [asyncio.create_task(work) for work in (clients.run(), faults.run(), run_application(world))]
+    if world.layout.newcomers:
+        background.append(asyncio.create_task(newcomers.trade_seats(world, faults, operator)))
     dice, end = world.dice("detours"), world.loop.now + _STORM_SECONDS
     if dice.random() < 0.25:
         await operator.work_until(world.loop.now + dice.choice([0, 8]) * dice.random())
@@ -91,15 +93,19 @@ def run_seeds(
     carry_bytes: int = 0,
     repair: bool = False,
     replication: Way = "stores",
+    with_newcomers: bool = False,
 ) -> Iterator[Outcome]:
     """Each seed draws its layout and its storm. The outcomes come in the order of the seeds."""
     script = partial(storm, lose_data=lose_data, repair=repair)
     with multiprocessing.get_context("fork").Pool(jobs, maxtasksperchild=1) as pool:
-        yield from pool.imap(partial(_run_storm, script, verbosity, carry_bytes, replication), seeds)
+        yield from pool.imap(partial(_run_storm, script, verbosity, carry_bytes, replication, with_newcomers), seeds)
 
 
-def _run_storm(script: Script, verbosity: int, carry_bytes: int, replication: Way, seed: int) -> Outcome:
+def _run_storm(
+    script: Script, verbosity: int, carry_bytes: int, replication: Way, with_newcomers: bool, seed: int
+) -> Outcome:
     layout = replace(Layout.draw(random.Random(f"{seed} layout")), carry_bytes=carry_bytes, replication=replication)
+    layout = replace(layout, newcomers=with_newcomers)
     if carry_bytes:
         layout = replace(layout, acknowledge_early=not 40 <= seed % 100 < 60)
     return _run(layout, script, verbosity, seed)
@@ -173,6 +179,8 @@ async def _story(loop: VirtualLoop, events: Events, seed: int, layout: Layout | 
     events.say("the faults are over")
     try:
         await recover(world, operator, clients, faults)
+        if world.layout.newcomers:
+            await newcomers.finish_moving(world, operator, clients, faults)
     except Stuck as stuck:
         if not faults.beyond_repair():
             events.offend("progress", str(stuck))
@@ -187,7 +195,7 @@ async def _story(loop: VirtualLoop, events: Events, seed: int, layout: Layout | 
 
 def _install(world: World) -> None:
     """As the lab leaves the stores after loading nothing."""
-    for site in world.storage.sites.values():
+    for site in world.members.values():
         for rows in site.rows:
             at_once(rows.install(world.config.slices))
             for lane in LANES:

@@ -45,7 +45,7 @@ class Stage:
             first = await self.order(operations.Failover(to))
             if not (first and first.outcome == "refused" and "has restarted" in first.reason):
                 return first
-        return await self.order(operations.Failover(to, confirm_down=(self.world.config.peer_of(to),)))
+        return await self.order(operations.Failover(to, confirm_down=(self.world.peer_of(to),)))
 
     async def strand(self, key: Key) -> Attempt:
         """A failover loses a write of the key, and the old site starts again."""

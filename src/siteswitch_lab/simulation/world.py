@@ -8,21 +8,26 @@ from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
+from siteswitch.config.relisting import relist
+from siteswitch.controller.guest import GuestController
 from siteswitch.guard import Guard
 from siteswitch.journal.keeper import Keeper
+from siteswitch.journal.members import Members, first_view
 from siteswitch.node.answering import describing, probing
-from siteswitch.node.services import SERVICES, Service
+from siteswitch.node.services import MADE_ANEW, SERVICES, run_until_reseated
 from siteswitch.protocol.journal import Carriage, Fate, Placement, State
 from siteswitch.protocol.keys import Key, Result, Revision, Verdict, Write
 from siteswitch.protocol.transactions import rows_of
 from siteswitch.protocol.versions import Version, epoch_of, show
 from siteswitch.site import Site
+from siteswitch.site.reseating import follow_seats
 from siteswitch_lab.simulation.disks import Disk
 from siteswitch_lab.simulation.events import Events
-from siteswitch_lab.simulation.layout import SITES, Layout
+from siteswitch_lab.simulation.layout import NEW_SITE, SITES, Layout
 from siteswitch_lab.simulation.links import Links, Listener, SimulatedNetwork, resolve
 from siteswitch_lab.simulation.loop import Process, VirtualLoop
-from siteswitch_lab.simulation.storage import Storage
+from siteswitch_lab.simulation.servers import at_once
+from siteswitch_lab.simulation.storage import SiteStorage, Storage
 from siteswitch_lab.simulation.transaction import Transaction
 
 T = TypeVar("T")
@@ -48,17 +53,12 @@ class World:
         self.storage.on_uncommitted = self._note_if_applied
         self.storage.on_commit, self.storage.on_applied_rows = self._note_shown, self._note_applied_transaction
         self.network.lag_seconds = lambda store: self.storage.weather.lag_seconds.get(store, 0)
-        self.nodes: dict[str, tuple[str, str]] = {
-            name: (place_name, role)
-            for place_name, place in self.config.places.items()
-            for role, names in place.nodes().items()
-            for name in names
-        }
+        self.nodes: dict[str, tuple[str, str]] = {}
         """The place and role of each."""
-        self.nodes |= {f"{site}-web-{index}": (site, "web") for site in SITES for index in range(layout.web_processes)}
-        self.disks = {name: self.new_disk() for name in self.named(role="keeper")}
+        self.disks: dict[str, Disk] = {}
         self.services: dict[str, Any] = {}
-        self._stopped_by = dict.fromkeys(self.nodes, 1)
+        self._stopped_by: dict[str, int] = {}
+        self._add_nodes()
         self.moved_by: set[str] = set()
         """The operations that truly moved the writer."""
         self.opened_by: dict[int, str] = {}
@@ -67,6 +67,37 @@ class World:
         """Every one that was begun, and a copy for each further try of one that a recovery has applied."""
         self._lives = 0
         self._asked: dict[str, list[asyncio.Future[Any]]] = {}
+
+    def _add_nodes(self) -> list[str]:
+        config, webs = self.config, range(self.layout.web_processes)
+        nodes: dict[str, tuple[str, str]] = {name: config.find(name)[:2] for name in config.node_names()}
+        nodes |= {f"{site}-web-{index}": (site, "web") for site in config.sites for index in webs}
+        new = [name for name in nodes if name not in self.nodes]
+        self.nodes |= nodes
+        self.disks |= {name: self.new_disk() for name in new if nodes[name][1] == "keeper"}
+        self._stopped_by |= dict.fromkeys(new, 1)
+        return new
+
+    def list_newcomers(self) -> None:
+        """As `lab add` does: every process's file lists them, and they start with nothing."""
+        relist(self.config, self.layout.config(with_newcomers=True), self.config.places)
+        for rows in self.storage.sites[NEW_SITE].rows:
+            at_once(rows.install(self.config.slices))
+        for name in self._add_nodes():
+            self.start(name)
+
+    @property
+    def sites(self) -> tuple[str, ...]:
+        """The two that have seats."""
+        state = self.state() if self.layout.newcomers else None
+        return (state and state.seats.sites) or SITES
+
+    @property
+    def members(self) -> dict[str, SiteStorage]:
+        return {name: self.storage.sites[name] for name in self.sites}
+
+    def peer_of(self, site: str) -> str:
+        return next(name for name in self.sites if name != site)
 
     def dice(self, purpose: str) -> random.Random:
         """Each part draws from its own, so that a change to one disturbs the others less."""
@@ -204,20 +235,32 @@ class World:
 
     async def _run(self, name: str, listener: Listener) -> None:
         place, role = self.nodes[name]
-        service: Keeper | Service
-        if role == "keeper":
-            service = Keeper(self.config, name, self.network, self.disks[name])
-            listener.handler = describing(service.handle, self.config, name, self.network)
-        else:
-            own, peer = self.storage.connect(place), self.storage.connect(self.config.peer_of(place))
-            site = Site.assemble(self.config, place, self.network, own, peer)
-            if role == "web":
-                self.services[name] = Guard(site, f"{name}/{self._lives}")
-                return
-            service = SERVICES[role](site, name)
-            listener.handler = probing(service.handle, site, name)
-        self.services[name] = service
         try:
-            await service.run()
+            if role == "keeper":
+                self.services[name] = keeper = Keeper(self.config, name, self.network, self.disks[name])
+                listener.handler = describing(keeper.handle, self.config, name, self.network)
+                return await keeper.run()
+            known: Members | None = None
+            while site := self._open_site(place, known, follows_seats=role not in MADE_ANEW):
+                if role == "web":
+                    self.services[name] = Guard(site, f"{name}/{self._lives}")
+                    return None
+                service, known = SERVICES[role](site, name), site.journal.members
+                listener.handler = probing(service.handle, site, name)
+                self.services[name] = None if isinstance(service, GuestController) else service  # It has no API.
+                await (
+                    run_until_reseated(site, service) if role in MADE_ANEW and self.layout.newcomers else service.run()
+                )
         except Exception as error:
             self.events.crashed(error)
+
+    def _open_site(self, place: str, known: Members | None, *, follows_seats: bool) -> Site:
+        view = known.view() if known else first_view(self.config, place)
+        site = Site.assemble(
+            view, place, self.network, self.storage.connect(place), self.storage.connect(view.peer_of(place))
+        )
+        if known:
+            site.journal.members.take_over(known)
+        if follows_seats:
+            follow_seats(site, lambda: site.connect_peer(self.storage.connect(site.peer_name)))
+        return site

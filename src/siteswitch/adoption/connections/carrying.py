@@ -140,7 +140,7 @@ class Transactions:
         """The scribe hears that these large ones live, until they take their places."""
         self._sequels: dict[str, asyncio.Task[None]] = {}
         """And that these live, until they end."""
-        self._key, self._key_read_at = b"", -math.inf
+        self._key, self._key_read_at, self._generation = b"", -math.inf, 0
         self._known_to_readers: Version = 0
 
     async def proofs(self, challenge: str) -> Proofs:
@@ -158,9 +158,12 @@ class Transactions:
             await self.expect_whole(gaps_too=True)
             self._refused = False
         deadline = clock.now() + 2 * FENCED_S
+        if (state := self._site.stores.known_state()) and state.keys > self._generation:
+            self._key = b""  # It has been replaced.
         while not self._key or clock.now() - self._key_read_at > _KEY_KEPT_S:
             with asking_the_database():
-                self._key = sealing.agreed(await carrying(self._site.stores).sealing_keys())
+                keys = await carrying(self._site.stores).sealing_keys()
+            self._key, self._generation = sealing.agreed(keys), sealing.generation(keys)
             self._key_read_at = clock.now()
             if not self._key:
                 await self._writer.admission.expect()

@@ -63,7 +63,8 @@ async def follow_numbers(site: Site, tables: Tables) -> None:
     state = site.journal.state
     if (numbers := state.adoptions.numbers) and state.writer != site.name and await tables.is_upgraded():
         await tables.call("take_numbers", json.dumps(numbers))
-        await site.journal.amend(NoteTables(site.name, taken=numbers))
+        if site.name in state.sites:
+            await site.journal.amend(NoteTables(site.name, taken=numbers))
     await take_numbers(site)
 
 
@@ -87,7 +88,7 @@ async def catch_up(site: Site, own: Tables) -> None:
     if not due or await own.generation() >= due:
         return
     await own.expect_generation(due)
-    if theirs and await theirs.generation() >= due:
+    if site.name in site.journal.state.sites and theirs and await theirs.generation() >= due:
         async with own.turn(alone=True):
             if await own.generation() < due:
                 await _follow(site, own, theirs)
@@ -105,7 +106,7 @@ async def _follow(site: Site, own: Tables, theirs: Tables) -> None:
     if await own.installed():
         await own.set_patterns(wanted.patterns)
         for name in sorted(wanted.protected):
-            await _adopt_again(site, own, name, wanted)
+            await adopt_again(site, own, name, wanted)
         if not await own.adopted() and not await theirs.installed():
             await own.uninstall()
     await own.set_generation(generation)
@@ -138,7 +139,7 @@ async def follow_releases(own: Tables, theirs: Tables) -> None:
             pass
 
 
-async def _adopt_again(site: Site, own: Tables, name: str, wanted: Layout) -> None:
+async def adopt_again(site: Site, own: Tables, name: str, wanted: Layout) -> None:
     kind = TABLE + name
     if (mine := (await own.adopted()).get(kind)) and mine.enforced and mine.whole:
         return

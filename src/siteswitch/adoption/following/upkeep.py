@@ -7,7 +7,7 @@ from contextlib import suppress
 from functools import partial
 
 from siteswitch.adoption.connections.file_changes import HEAD_START_S, FileChanges
-from siteswitch.adoption.following import adoptions, obstacles
+from siteswitch.adoption.following import adoptions, newcomer, obstacles
 from siteswitch.adoption.tables import file_notes
 from siteswitch.adoption.tables.database import Tables
 from siteswitch.guard.errors import GuardError
@@ -35,6 +35,7 @@ def duties(site: Site) -> Iterator[tuple[str, Callable[[], Awaitable[None]], flo
         yield "watching the tables' definitions", partial(_watch, site, tables), 0.5
         yield "watching for deferred triggers", partial(_watch_triggers, tables), 0.5
         yield "catching up with adoptions", partial(adoptions.catch_up, site, tables), 0.5
+        yield "giving a guest the adoptions", partial(newcomer.take_adoptions, site, tables), 1
         yield "following the other site's sequences", partial(adoptions.follow_numbers, site, tables), 2
         yield "following the other site's buckets", partial(_follow_buckets, site), 3
         yield "finishing the changes of files", partial(_finish_file_changes, site, tables), 1

@@ -47,7 +47,7 @@ function buttons(session, status, site) {
   if (!session.mayAct || !status) return [];
   const { state } = status.sites[site];
   const silent = silentPlaces(session, status);
-  if (state === "writer" || state === "unreachable") return [];
+  if (state === "writer" || state === "unreachable" || state === "guest") return [];
   if (site === status.writer) return orderButton("alone", site, silent);
   if (state !== "standby") return orderButton("rejoin", site);
   // A switch needs the old writer. A failover strands writes, so it leads only when a switch could not mend them.
@@ -77,6 +77,7 @@ function siteCard(session, site) {
     redraw(head, [state, note, problems, warnings], () => [
       h("div.heading", h("h2", site), badge(state)),
       problems.length > 0 ? notice("warn", ["Not ready. ", problems.slice(0, SHOWN).map(withFix)]) : note && h("p.quiet", note),
+      problems.length > 0 && state === "guest" && note && h("p", note),
       warnings.slice(0, SHOWN).map((warning) => h("p.quiet", withFix(warning))),
       rest.length > 0 && h("details", { open: Boolean(head.querySelector("details[open]")), "data-id": "rest" },
         h("summary", `${count(rest.length)} more`), rest.map((line) => h("p.quiet", withFix(line))))]);
@@ -93,8 +94,21 @@ export function overview(session) {
   const advice = h("section.card.advice", { hidden: true, "aria-label": "What would help" });
   const armed = h("section.card", { hidden: true, "aria-label": "Armed failover" });
   const running = h("section.card.running", { hidden: true, "aria-label": "Running operation" }, steps, abort);
-  const sites = session.sites.map((site) => siteCard(session, site));
+  const [cards, grid] = [new Map(), h("div.sites")];
+  let sites = [];
+  // A guest comes and goes, and may take a seat, while the page is open.
+  function show(names) {
+    for (const name of names) if (!cards.has(name)) cards.set(name, siteCard(session, name));
+    sites = names.map((name) => cards.get(name));
+    redraw(grid, names, () => sites.map((site) => site.element));
+  }
+  show(session.sites);
   function update(status) {
+    if (status?.seats) {
+      session.sites = Object.keys(status.sites).filter((name) => name !== status.seats.guest);
+      session.places = [...session.sites, status.seats.witness].filter(Boolean);
+      show(Object.keys(status.sites));
+    }
     put(summary, tiles(session, status));
     advice.hidden = !status?.advice;
     redraw(advice, status?.advice, () => status?.advice &&
@@ -107,5 +121,5 @@ export function overview(session) {
     redraw(abort, abortable, () => abortable && orderButton("abort"));
     for (const site of sites) site.update(status);
   }
-  return { element: [summary, advice, armed, running, h("div.sites", sites.map((site) => site.element))], update, showsUnknown: true };
+  return { element: [summary, advice, armed, running, grid], update, showsUnknown: true };
 }

@@ -28,6 +28,7 @@ class Packer:
         """By shard."""
         self._shared: set[int] = set()
         """The shards whose key the other site has held. It could open no other's parcels."""
+        self._generations: dict[int, int] = {}
         self._asking: dict[int, asyncio.Task[None]] = {}
         self._asked_at: dict[int, float] = {}
 
@@ -69,15 +70,22 @@ class Packer:
         return b""
 
     async def _has_key(self, shard: int) -> bool:
+        """One that has been replaced seals nothing more, once the journal has told of that."""
+        wanted = state.keys if (state := self._site.stores.known_state()) else 0
+
+        def is_current() -> bool:
+            return self._generations.get(shard, -1) >= wanted
+
         asking, age_s = self._asking.get(shard), clock.now() - self._asked_at.get(shard, -math.inf)
-        if not asking or (asking.done() and age_s > (_KEY_S if shard in self._shared else _NO_KEY_S)):
+        kept_s = _KEY_S if shard in self._shared and is_current() else _NO_KEY_S
+        if not asking or (asking.done() and age_s > kept_s):
             asking = self._asking[shard] = self._site.tasks.spawn(self._read_key(shard))
             self._asked_at[shard], age_s = clock.now(), 0
-        if shard not in self._keys and age_s < _FIRST_KEY_S:
+        if not is_current() and age_s < _FIRST_KEY_S:
             await asyncio.wait([asking], timeout=_FIRST_KEY_S - age_s)
-        return shard in self._keys
+        return is_current()
 
     async def _read_key(self, shard: int) -> None:
         if key := sealing.agreed(keys := await carrying(self._site.stores, shard).sealing_keys()):
-            self._keys[shard] = key
+            self._keys[shard], self._generations[shard] = key, sealing.generation(keys)
             (self._shared.add if sealing.is_shared(keys) else self._shared.discard)(shard)

@@ -12,18 +12,20 @@ import math
 import secrets
 from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 
 import zstandard
 from prometheus_client import Counter
 
 from siteswitch.network.calls import Failed, Unreachable
 from siteswitch.payload import Payload
-from siteswitch.protocol.journal import Intent
+from siteswitch.protocol.journal import Intent, State
 from siteswitch.protocol.keys import SLOWEST_BYTES_PER_S, Key
 from siteswitch.protocol.leases import Holder
 from siteswitch.protocol.messages import Call, Reply
 from siteswitch.protocol.messages.transfers import Copied
 from siteswitch.protocol.messages.uploads import PIECE_BYTES, Abandon, Deposit, Forward, TryLane
+from siteswitch.protocol.quorum import is_shared
 from siteswitch.protocol.versions import Version
 from siteswitch.replication.pace import Pace
 from siteswitch.runtime import clock
@@ -94,7 +96,8 @@ class _Lane:
 class Upload:
     """One body on its way to the standby. It is good for one try of one put."""
 
-    def __init__(self, site: Site, lane: _Lane) -> None:
+    def __init__(self, site: Site, lane: _Lane, keeps_seat: Callable[[], bool] = lambda: True) -> None:
+        self._keeps_seat = keeps_seat
         self._site, self._lane, self._auditors = site, lane, site.auditors[site.peer_name]
         self._name, self._auditor = secrets.token_hex(12), ""
         self._calls = Tasks()
@@ -107,7 +110,7 @@ class Upload:
         return not (self._has_ended or self._lane.trails)
 
     def is_for(self, lane: _Lane) -> bool:
-        return lane is self._lane and self.is_alive and not self._depositing
+        return lane is self._lane and self.is_alive and not self._depositing and self._keeps_seat()
 
     async def add(self, piece: bytes) -> None:
         """Returns once it has left. No piece waits for long, since those ahead of it are answered or are late."""
@@ -166,7 +169,7 @@ class Upload:
         if not depositing.done() or depositing.cancelled():
             return False
         (lane.failed if depositing.exception() else lane.succeeded)()
-        return not depositing.exception() and depositing.result()
+        return not depositing.exception() and depositing.result() and self._keeps_seat()
 
     def note_late_parcel(self) -> None:
         self._lane.fall_behind()
@@ -222,12 +225,20 @@ class Uploads:
         site, state = self._site, self._holder.state
         if not state or state.alone or state.sites[site.peer_name].standing != "member":
             return None
+        if is_shared(state.voters):
+            return None
         if (name := (site.stores.shard_index(key), store)) not in self._lanes:
             self._lanes[name] = _Lane(site, *name)
         (lane := self._lanes[name]).wanted_at = clock.now()
         if lane.trails:
             return None
-        return ahead if ahead and ahead.is_for(lane) else Upload(site, lane)
+        return ahead if ahead and ahead.is_for(lane) else Upload(site, lane, partial(self._keeps_seat, state))
+
+    def _keeps_seat(self, since: State) -> bool:
+        """A seat is handed over only once the newcomer has every put from before all who hold leases knew of that."""
+        holder = self._holder
+        is_informed = len(self._site.config.whole.sites) == 2 or clock.now() < holder.serves_until
+        return bool(is_informed and holder.state and holder.state.seats.changed_at == since.seats.changed_at)
 
     @contextmanager
     def arrival(self, key: Key, size: int | None) -> Iterator[Arrival]:

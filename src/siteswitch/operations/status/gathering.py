@@ -14,6 +14,7 @@ from itertools import chain
 
 from msgspec.structs import replace
 
+from siteswitch.network.calls import Unreachable
 from siteswitch.operations.colleagues import Colleagues
 from siteswitch.operations.jobs import Jobs
 from siteswitch.operations.peer import why_stuck
@@ -287,7 +288,8 @@ class Observer:
             for name, verdict in verdicts.items():
                 status.sites[name] = _judged(SiteStatus("unreachable", unknown, "no keeper answers"), verdict)
             return status
-        state = journal.state
+        if (state := journal.state).writer not in verdicts:
+            raise Unreachable("a seat has just changed hands")
         if not (self._prune() and self._ledger is ledger):
             latest = None
         status.epoch, status.writer = state.epoch, state.writer

@@ -188,10 +188,10 @@ class Survey:
         if self._lost_journal.value and not self._state():
             yield self._lost_journal.value
             return
-        yield from readiness.of_journal(of, self._state(), journal.places, journal.tips)
+        yield from readiness.of_journal(of, self._state(), journal.roster, journal.tips)
         for place in (of, *(config.places.keys() - config.sites)):
             yield from readiness.of_nodes(place if place == of else "", self._roles(place), silent, self._moved(place))
-            yield from readiness.of_keepers(journal.places[place], journal.tips)
+            yield from readiness.of_keepers(journal.roster.get(place, ()), journal.tips)
             yield from self.of_processes([process for process in self.processes() if process.place == place])
         yield from readiness.of_unprotected(self.unprotected_tables())
         yield from answers.problems if answers else [readiness.unchecked(of, "its auditors have yet to answer")]

@@ -33,6 +33,8 @@ class Process(Struct):
     own_problems: list[Problem] = []
     """With what its own machine gives it: its certificate's files, its hooks and its renderers."""
     ways_in: WaysIn = WaysIn()
+    level: int = 1
+    """Its release's. See `protocol/levels.py`."""
 
 
 class Describe(Call[Process]):

@@ -148,7 +148,7 @@ async def note_site(site: Site, cell: Cell) -> None:
 
 async def _is_the_peers(site: Site, cell: Cell) -> bool:
     """Its marks are then ahead, and yet it lacks whatever only this site had."""
-    return (await cell.rows.bookmarks()).get(_SITE) == site.peer_name
+    return (await cell.rows.bookmarks()).get(_SITE, site.name) != site.name
 
 
 def _is_standby_without_scribe(site: Site, state: State, record: Record, cell: Cell) -> bool:

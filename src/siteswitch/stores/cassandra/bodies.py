@@ -323,6 +323,16 @@ class CassandraBodies:
     async def problems_without_replication(self) -> list[Problem]:
         return await cassandra_checks.problems(self._config, [host.execute for host in self._hosts], replicates=False)
 
+    async def stop_replicating_to(self, datacenter: str) -> None:
+        """For a site that has been retired, and whose nodes may still be in this cluster."""
+        replication = await self._replication()
+        if datacenter != self._config.datacenter and replication.pop(datacenter, ""):
+            quoted = (
+                ": ".join("'{}'".format(word.replace("'", "''")) for word in pair) for pair in replication.items()
+            )
+            settings = ", ".join(quoted).replace("{", "{{").replace("}", "}}")
+            await self._execute("ALTER KEYSPACE {keyspace} WITH replication = {{" + settings + "}}", sent_bytes=4 << 20)
+
     async def try_write(self, name: str) -> None:
         """A removal takes the same path as a write, to the same quorum, and leaves nothing for a scan to find."""
         await self._expect_lasting_writes()

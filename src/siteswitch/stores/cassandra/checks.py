@@ -118,6 +118,7 @@ async def _schema(where: str, config: ContentConfig, execute: Execute, replicate
     elif not replicates and (others := sorted(replication.keys() - {"class", config.datacenter})):
         problem = f"The keyspace has replicas in {others[0]} too, so each copy from the journal is sent there as well."
         fix = 'If that is the other site, set `replication.content = "store"`, or give each site its own keyspace.'
+        fix += " If it has been replaced, run `place remove`, or take it out with ALTER KEYSPACE."
         found.append(Problem(where, problem, fix))
     query = (
         "SELECT table_name, gc_grace_seconds, default_time_to_live FROM system_schema.tables WHERE keyspace_name = ?"

@@ -1,0 +1,31 @@
+"""`upgrade --finish`. `protocol/levels.py` has the rules."""
+
+from siteswitch.operations.places import nodes_of, running, some_of
+from siteswitch.operations.run import Ended, Run
+from siteswitch.protocol import operations
+from siteswitch.protocol.levels import LEVEL
+from siteswitch.protocol.messages.seats import RaiseLevel
+
+_SHOWN_S = 5.0
+
+
+async def finish(run: Run, order: operations.Upgrade) -> Ended:
+    site = run.site
+    run.step(operations.CHECK)
+    state, processes = await run.state(), await running(site, with_guest=True)
+    newest = max([LEVEL, *(process.level for process in processes)])
+    if state.level >= newest:
+        return Ended("done", f"The journal is at level {state.level}, and no process is newer.")
+    if older := [process.name for process in processes if process.level < newest]:
+        why = f"The journal is at level {state.level}, and a release before level {newest} runs in {some_of(older)}."
+        return Ended("refused", why, "Upgrade and restart those first.")
+    # It would be shut out when it came back, and the operator may be counting on it.
+    if silent := sorted(set(nodes_of(site, with_guest=True)).difference(process.name for process in processes)):
+        return Ended("refused", f"It is not known which release {some_of(silent)} would run.", "Start them first.")
+    if order.dry_run:
+        return Ended("done", f"The level would go from {state.level} to {newest}. No rollback is possible after that.")
+    run.step("raise the level")
+    if not (version := await site.journal.amend(RaiseLevel(site.name, newest))):
+        return Ended("refused", "The scribe in office runs an earlier release.", "Upgrade and restart it first.")
+    await site.journal.changed.until(lambda: site.journal.tip.last >= version, _SHOWN_S)
+    return Ended("done", f"The journal is at level {newest}, and earlier releases are shut out.")
