@@ -26,7 +26,7 @@ def check(history: History, ledger: Ledger) -> None:
         for since, until in availability.crippled(history.record, site):
             late = [step for step in samples if since + NOTICED_SECONDS < step.start and step.end < until]
             ledger.note(INTERFACE, "statuses of a site that could not serve", len(late))
-            if content := next((step for step in late if step.result["sites"][site].get("ready")), None):
+            if content := next((step for step in late if step.result["sites"].get(site, {}).get("ready")), None):
                 why = f"`status` called {site} ready at {content.start:.1f} s, though it was broken from {since:.1f} s"
                 ledger.offend(INTERFACE, None, why)
 
