@@ -180,7 +180,7 @@ def failover(session: Session, **order: Any) -> None:
     help="Decline if more writes that may have been acknowledged would be lost. [default: 0]",
 )
 @click.option("--accept-unprotected", is_flag=True, help="Consent to leaving today's unprotected tables behind.")
-@_dry_run
+@dry_run_option
 @why_option
 @with_session
 def arm(session: Session, **order: Any) -> None:

@@ -65,6 +65,8 @@ def obstacle(state: "State", to: str) -> str:
     """Why the journal's state rules an armed failover out, if it does."""
     if len(state.voters) < 3:
         return "it needs a witness, since one place cannot tell a lost writer from a cut link"
+    if quorum.is_shared(state.voters):
+        return "a seat is changing hands"
     if state.writer == to:
         return f"{to} is the writer"
     here = state.sites[to]
