@@ -14,6 +14,9 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | --- | --- |
 | [research](research.md) | What to take from other systems on fencing, watermarks and tombstones |
 | [one-chain](one-chain.md) | The journal is one chain, and a planned switch needs no election. |
+| [loss-states](loss-states.md) | Each lost write has one typed state, and no rule reads a sentence. |
+| [armed-failover](armed-failover.md) | A failover can be allowed beforehand. It counts its loss before it opens. |
+| [uploads](uploads.md) | A large put is acknowledged once the standby has it. |
 | [findings](findings.md) | A finding has one table of transitions, and damage that comes back opens its line again. |
 | [checksums](checksums.md) | A keeper checks all that it reads, and mends a damaged file from one peer. |
 | [cell-by-cell](cell-by-cell.md) | Each cell is promoted, reported on and repaired by itself, and a failover answers in time whatever hangs. |
@@ -96,6 +99,8 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | --- | --- |
 | [inventory](inventory.md) | One inventory gives each machine its settings, secrets and units. |
 | [public-files](public-files.md) | A file is public only if its kind allows it. One command migrates both sites, and a move can wait for the application. |
+| [older-postgresql](older-postgresql.md) | The same SQL runs on 16, 17 and 18, and rights are found by trying them. |
+| [ordinary-sql](ordinary-sql.md) | TRUNCATE, unlogged tables and sequences that no column owns |
 | [guard-forms](guard-forms.md) | One guard serves async code, blocking code and HTTP. |
 | [exact-tables](exact-tables.md) | An adopted table is kept exactly, or a commit or a switch is refused. |
 | [unverified-tables](unverified-tables.md) | A table that has changed is unverified until `adopt` has compared it. |
@@ -172,6 +177,8 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [earlier-figures](earlier-figures.md) | The measurements from before 0.6.0 |
 | [comparison](comparison.md) | The same drill against the customary runbook |
 | [soak](soak.md) | Memory over 72 minutes |
+| [sick-machines](sick-machines.md) | A switch tells a slow store from a restarted one, and a starved machine gives up its roles. |
+| [forty-cells-recovery](forty-cells-recovery.md) | What slowed the report and the rejoin of forty cells |
 | [cost-of-a-cell](cost-of-a-cell.md) | Where a cell's cores go |
 | [connections](connections.md) | What a process opens, among forty cells |
 | [shared-content](shared-content.md) | Forty cells share one Cassandra without swamping it. |

@@ -30,6 +30,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [Writes through a new partitioned parent were acknowledged and never copied](adopted-table-becomes-a-partition.md)
 - [A `bpchar` lost its blanks, and session settings stopped the standby or the commit](adopted-values-and-session-settings.md)
 - [K157: one advisory lock stopped every write](advisory-lock-stopped-every-write.md)
+- [A role that could create in a schema had its code run as a table's owner](another-roles-code-ran-as-the-owner.md)
 - [K154: any user turned the fence off with one SET](any-user-turned-the-fence-off.md)
 - [K162: an append-only table stopped the standby](append-only-table-stopped-the-standby.md)
 - [An application remembered a user whom the other site had deleted](application-remembered-a-deleted-user.md)
@@ -418,6 +419,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A controller that answered was trusted to know, and a silent one to have stopped](a-controller-that-answers-may-know-nothing.md)
 - [A hold and a fence together outlasted the allowed pause](a-hold-and-a-fence-outlast-the-pause.md)
 - [`abort` said that it had ended a switch that went ahead](abort-outrun-by-its-switch.md)
+- [A write that never committed was listed as lost](applied-write-listed-as-lost.md)
 - [The auditors can starve a store that is barely enough (open)](auditors-starve-a-weak-store.md)
 - [A rejoin did not put back the body beneath a lost write that stayed open](body-beneath-an-open-loss.md)
 - [A commit that was cancelled during `COMMIT` stalled its site's others](cancelled-commit-stalls-the-others.md)
@@ -635,6 +637,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [One stray body made a report read most of a stall's lost bodies](stray-body-defeats-a-sample.md)
 - [A failover was dropped if its scribe and controller both restarted](successor-drops-a-failover.md)
 - [A switch whose new site loses its database cannot go back (no fix is possible)](switch-cannot-hand-back.md)
+- [A switch opened on a body store that had been restored during a short outage](switch-opens-after-a-short-outage.md)
 - [A third failover listed a write that the first had found moot](third-failover-lists-a-moot-loss.md)
 - [New transactions kept a restarted shard closed](transactions-keep-a-restarted-shard-closed.md)
 - [A rebuilt site and a new witness never voted](two-empty-keepers-never-vote.md)
