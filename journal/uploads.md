@@ -67,7 +67,7 @@ So a standby that lags by less than 1.5 s costs each upload that lag. We took th
 
 In the same run a conditional put with an idempotency key took 96 ms, and an unconditional one 99.
 
-`drill uploads-in-a-power-cut` lost none of its acknowledged uploads. `carried.pml` holds with `UPLOADS`, and fails without the wait for the body, without the wait for the row, and if such a put is early.
+`drill uploads-in-a-power-cut` lost none of its acknowledged uploads, in one run. Ninety fresh seeds in which a third of the puts are large, forty of them with `--bursts`, broke no promise. `carried.pml` holds with `UPLOADS`, and fails without the wait for the body, without the wait for the row, and if such a put is early.
 [test_uploads.py](../tests/simulation/test_uploads.py) takes the two waits out of the product, and the auditor's check that a put is not over.
 
 ## What it does not do

@@ -147,6 +147,8 @@ No lower write can commit any more, so a recovery may treat the put as having no
 - A second reading found a wrong answer. A first try shipped its parcel and stalled, a rival committed, and the resend got 412. A failover that lacked the rival then applied the first try.
   The scribe now names such an open try to each of its resends, which tries again for 2 s and then answers 504. A mere mark was not enough: a write's own doubted try is often still open too, and behind a relay that cost every 412 a round trip.
 - Seeds 200 to 216 ran with every put carried. The last raised an alarm that was the simulator's own: it booked an applied transaction to the site that applied it, and so saw a move within an epoch.
+- On a lab at 80 ms it took 96 ms, against 99 with no condition. `drill lagging-defaults --load rough` passed with 3,206 conditional writes and a failover.
+  With a third of the puts conditional, a put makes 3.6 calls where it made 3.5, since the look splits a wave before its parcels leave.
 - It has one price. An incomplete failover lists a conditional put that was acknowledged in the last round trip, as it does an unconditional one, where today it has that put's outcome.
 
 ## Left out
