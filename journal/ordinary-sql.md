@@ -24,7 +24,8 @@ The highest version would not do as a digest, since transactions commit out of t
 
 ## Unlogged tables
 
-A crash would empty the table and leave its heads. Each row is logged as a revision anyway, so little was being saved, and `adopt` makes the table logged. We did not build the other way, which is to refill it after each crash.
+A crash would empty the table and leave its heads. Each row is logged as a revision anyway, so little was being saved, and `adopt` makes the table logged. Synapse's two refer to each other, and our first version, which changed parents first, stopped at them. The keys among such tables are now set aside meanwhile.
+We did not build the other way, which is to refill it after each crash.
 
 ## Sequences that no column owns
 
@@ -44,3 +45,9 @@ They count by 2 like the others, so one with another increment, as Hibernate's 5
 Locks needed nothing more: a site that does not write [already grants none](../docs/gateway.md#what-a-sql-client-sees). The differential test now takes them, and truncates, draws and uses unlogged tables, at both levels of isolation.
 
 `adopt --observe` now also counts transactions that are too large or leave a `WITH HOLD` cursor, and names what nothing would copy. It still cannot tell of a `TRUNCATE` of too many rows, of a key that is too long, or of a migration that would be refused.
+
+## Synapse is not yet proven
+
+[A patch](variants/synapse-and-wagtail-drills.patch) adds stock Synapse 1.167.1 and Wagtail to the drills behind the gateway, and a script that times a page and a save of each beside plain PostgreSQL's.
+On a plain server, both install, save and read, and the checks of `adopt` find nothing against their 177 and 53 tables but missing keys, which `--add-keys` gives.
+Synapse's drill has run once on a lab. `adopt --observe --add-keys` passed, and `adopt` stopped at the unlogged tables above. It has not run since that fix, so no move has been tried under it. Wagtail's drill and the script have not run on a lab at all.

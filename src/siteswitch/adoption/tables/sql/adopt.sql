@@ -48,14 +48,29 @@ BEGIN
     END IF;
 END $$;
 
--- A crash would empty the table, and leave its heads. A logged table may not refer to an unlogged one, so its parents go first.
-CREATE FUNCTION set_logged(of regclass, children regclass[] DEFAULT '{}') RETURNS void LANGUAGE plpgsql WITH SETTINGS AS $$
+-- A crash would empty the table, and leave its heads. A logged table may not refer to an unlogged one, so its parents change too.
+-- Two may refer to each other, so the foreign keys among them all are set aside meanwhile.
+CREATE FUNCTION set_logged(of regclass) RETURNS void LANGUAGE plpgsql WITH SETTINGS AS $$
+DECLARE
+    unlogged oid[] := ARRAY(
+        WITH RECURSIVE reached (relation) AS (
+            SELECT oid FROM pg_class WHERE oid = of AND relpersistence = 'u'
+            UNION SELECT p.oid FROM reached JOIN pg_constraint ON conrelid = relation JOIN pg_class p ON p.oid = confrelid
+                  WHERE relpersistence = 'u')
+        TABLE reached);
+    step record;
 BEGIN
-    IF (SELECT relpersistence = 'u' FROM pg_class WHERE oid = of) AND of <> ALL (children) THEN
-        PERFORM set_logged(confrelid, children || of) FROM pg_constraint WHERE conrelid = of AND contype = 'f';
-        PERFORM lock_table(of, 'ACCESS EXCLUSIVE');
-        PERFORM alter_as(relowner, format('ALTER TABLE %s SET LOGGED', of)) FROM pg_class WHERE oid = of;
-    END IF;
+    PERFORM lock_table(relation, 'ACCESS EXCLUSIVE') FROM unnest(unlogged) relation;
+    FOR step IN
+        SELECT relowner, format('ALTER TABLE %s %s', t.oid::regclass, change) AS sql FROM pg_class t, LATERAL (
+            SELECT 2, 'SET LOGGED'
+            UNION ALL SELECT s.* FROM pg_constraint c, LATERAL (
+                VALUES (1, format('DROP CONSTRAINT %I', conname)), (3, format('ADD CONSTRAINT %I %s', conname, pg_get_constraintdef(c.oid)))) s
+            WHERE conrelid = t.oid AND confrelid = ANY (unlogged)) steps (turn, change)
+        WHERE t.oid = ANY (unlogged) ORDER BY turn
+    LOOP
+        PERFORM alter_as(step.relowner, step.sql);
+    END LOOP;
 END $$;
 
 -- An identity needs no grant on its sequence, so whoever could insert still can.

@@ -2,8 +2,8 @@
 -- A managed service may grant one in a way of its own, so the last column is a statement to try, if there is one.
 -- $1 says whether rows replicate by a subscription.
 SELECT format('The user %s cannot %s.', current_user, purpose),
-       format('As a superuser, run %s.', format(granting, current_user)) || CASE WHEN subscribing THEN
-           ' With replication.rows = "journal", it is not needed.' ELSE '' END, trial
+       format('%s a superuser, run %s.', CASE WHEN subscribing THEN 'Set replication.rows = "journal", or, as' ELSE 'As' END,
+              format(granting, current_user)), trial
 FROM pg_roles, LATERAL (
     VALUES (rolsuper OR rolbypassrls OR NOT EXISTS (
                 SELECT FROM pg_class c JOIN pg_trigger ON (tgrelid, tgname) = (c.oid, 'siteswitch_insert')
