@@ -1,6 +1,6 @@
 """Times the filling of a new site with files of real sizes, against the link's, the disk's and the store's limits.
 
-    python journal/new-site/rate.py DIR [MEGABYTES]
+python journal/new-site/rate.py DIR [MEGABYTES]
 """
 
 import os
