@@ -41,7 +41,7 @@ with Lab.up(folder, content=False, web=2, replication="journal", carry_bytes=0, 
     while lab.run("status")[1]["at_risk_keys"] != 0:
         time.sleep(1)
     began = time.monotonic()
-    with open(folder / "disk", "wb") as file:
+    with (folder / "disk").open("wb") as file:
         for _ in range(20):
             file.write(noise)
             os.fsync(file.fileno())
