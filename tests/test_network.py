@@ -20,10 +20,12 @@ from siteswitch.network import answerer, caller, frames, wills
 from siteswitch.network.answerer import serve
 from siteswitch.network.caller import TlsNetwork
 from siteswitch.network.calls import Failed, NotDelivered, Restarting, Unreachable
+from siteswitch.protocol.levels import LEVEL
 from siteswitch.protocol.messages.auditors import Ping
 from siteswitch.protocol.messages.controllers import Sync
 from siteswitch.protocol.messages.keepers import AwaitCleared, Ended, Renew
 from siteswitch.protocol.messages.moves import Inherit, Progress, Seize
+from siteswitch.protocol.messages.uploads import TryLane
 from siteswitch.stores.base import Busy, NotSent, StoreError
 
 PATIENCE_S = 60
@@ -443,3 +445,30 @@ async def test_taking_an_authority_out_fails_no_call_of_those_who_have_new_certi
         async with asyncio.timeout(PATIENCE_S):
             while link.connections < 2:
                 assert all(await asyncio.gather(*(call(AwaitCleared(0, wait_s)) for wait_s in (0, 0.2))))
+
+
+@on_uvloop
+async def test_a_channel_that_is_first_used_while_the_files_are_in_mid_copy_fails_as_a_call_does(tls):
+    node = free_node()
+    config, on_a_channel = config_for(node, tls), TryLane("blobs", 0)
+    network, whole = caller.TlsNetwork(config), tls.cert_file.read_bytes()
+    async with answerer.serve(config, node, lambda _: asyncio.sleep(0)):
+        tls.cert_file.write_bytes(whole[: len(whole) // 2])
+        with pytest.raises(NotDelivered):
+            await network.call("peer", on_a_channel, PATIENCE_S)
+        tls.cert_file.write_bytes(whole)
+        await network.call("peer", on_a_channel, PATIENCE_S)
+        await network.close()
+
+
+@on_uvloop
+async def test_a_caller_of_a_level_that_has_been_shut_out_gets_no_answer(tls):
+    node = free_node()
+    config, call = config_for(node, tls), AwaitCleared(0, 0)
+    network = caller.TlsNetwork(config_for(node, tls))
+    async with answerer.serve(config, node, lambda _: asyncio.sleep(0, True)):
+        assert await network.call("peer", call, PATIENCE_S)
+        config.shut_out_below(LEVEL + 1)
+        with pytest.raises(Unreachable, match="shut out"):
+            await network.call("peer", call, PATIENCE_S)
+        await network.close()
