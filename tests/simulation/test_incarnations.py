@@ -140,7 +140,7 @@ async def leave_an_intent_open(world, clients, faults, operator):
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(frozen, "settle", unreachable)
         admission = world.services["east-web-0"]._writer.admission
-        [(stuck, _)] = await world.ask("east-web-0", admission.intend([Intent(PAGES[0])]), 5)
+        [(stuck, *_)] = await world.ask("east-web-0", admission.intend([Intent(PAGES[0])]), 5)
         put = await clients.write(clients.new_put(key), "east")
         await asyncio.sleep(5)
         for site in world.storage.sites.values():
