@@ -6,7 +6,7 @@
 
 **Cause.** The harness ran a table's code under a guess at the application's search path, and took a schema off it only once it saw a suspect object there. No look at objects can be complete, or stay true.
 
-**Fix.** The path now depends on rights. It has only schemas in which nobody without the owner's rights may create, or owns anything. A `GRANT` or `ALTER SCHEMA` that could open one waits for the transactions that have it on their paths, and a schema that has changed since a snapshot is left out.
+**Fix.** The path now depends on rights. It has only schemas in which nobody without the owner's rights may create, or has code. A table or a type of such a role's counts only if it has a namesake that it could be taken for: at first any did, and so a table that changed hands stopped the standby. A `GRANT` or `ALTER SCHEMA` that could open one waits for the transactions that have it on their paths, and a schema that has changed since a snapshot is left out.
 
 Our first version left the schema out and ran the code anyway, naming only functions whose text mentioned something in it. An independent check broke that: with `citext` in `public`, an index's `$1 = 'admin'` quietly found the operator for `text`, and a query found a row at one site and not at the other. The older narrowing had the same fault. A temporary view could also have stood in for a table that was left out. So a function that seeks names by its caller's path is now not run at all while a likely schema is open. `adopt` and `check` name it, and the `GRANT` that would open the schema is refused.
 

@@ -1,5 +1,5 @@
 -- The search path under which a table's code runs. Whoever can put an object on it could have that run as the table's owner.
--- So it has only schemas in which no `stranger.sql` may create, or owns anything, for as long as the transaction lasts.
+-- So it has only schemas in which no `stranger.sql` may create, or has code, for as long as the transaction lasts.
 -- Code that might have needed one of the others is not run at all.
 
 CREATE FUNCTION schema_lock(schema oid) RETURNS integer LANGUAGE sql IMMUTABLE RETURN hashtext('schema ' || schema::text);
