@@ -356,7 +356,13 @@ class Controller:
 
     async def _latest_report(self) -> Operation | None:
         """A give-up makes its failover's report the latest again, since that lists what was given up."""
-        reports = [op for op in await notable(self._site) if op.report is not None]
+        listed = await notable(self._site)
+        # A failover notes its report only after it has moved the writer. No earlier report may pass for it meanwhile.
+        if state := self._site.journal.state_if_known():
+            moved = next((op for op in listed if op.id == state.operation), None)
+            if moved and isinstance(moved.order, operations.Failover) and not (moved.report or moved.outcome):
+                return moved
+        reports = [op for op in listed if op.report is not None]
         failover = next((op for op in reports if isinstance(op.order, operations.Failover)), None)
         if failover and failover is not reports[0]:
             for op in await self._casebook.operations(_RUNS_KEPT):
