@@ -39,4 +39,4 @@ In two of the last run's three armed failovers, `status` named the new writer, a
 Whoever waits for the writer and then reads the report is told that nothing is lost. We saw it by reading the record. The judge does not check it.
 
 `Controller._latest_report` takes only operations whose `report` is set, and a failover sets and saves that after the promotion. In the simulation the window is 0.1 to 0.4 s, for an ordered failover too. Its own command waits, so only a second observer meets it.
-tests/simulation/test_early_reports.py shows it, with controls.
+tests/simulation/test_early_reports.py shows it, with controls. It has been fixed: a failover that has moved the writer is now the latest report, and says that it is still running.

@@ -10,7 +10,6 @@ from siteswitch.protocol.operations import Arm, Failover
 from siteswitch_lab.simulation.layout import ALL, Layout
 
 CONTROLLER = "west-controller-0"
-OPEN = pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/checks/ways-in.md has the cause.")
 
 
 async def ask_for_the_report(armed, after_s, world, clients, faults, operator):
@@ -32,6 +31,6 @@ async def ask_for_the_report(armed, after_s, world, clients, faults, operator):
 
 
 @pytest.mark.parametrize("armed", [False, True], ids=["ordered", "armed"])
-@pytest.mark.parametrize("after_s", [pytest.param(0, marks=OPEN), 5])
+@pytest.mark.parametrize("after_s", [0, 5])
 def test_the_latest_report_is_that_of_the_failover_that_status_shows(armed, after_s):
     assert holds(partial(ask_for_the_report, armed, after_s), Layout(carry_bytes=ALL))
