@@ -38,6 +38,7 @@ After a failover, such a sequence must be above every number that a row holds. S
 | **The last row of every transaction carries them all** | Chosen. It needs no new record and no round trip, and all that holds for a column's sequence holds for these. |
 
 The cost is one look at each such sequence in every commit, and about 35 bytes for each. That suits dozens, and not thousands.
+A guest, or a restored standby, takes them before it takes a table. At first it did not, and a failover to it would have counted from 1.
 They count by 2 like the others, so one with another increment, as Hibernate's 50, is refused by name.
 
 ## Advisory locks, and observing

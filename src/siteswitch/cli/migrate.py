@@ -41,6 +41,10 @@ def migrate(session: Session, overwrite_standby: bool, why: str, command: tuple[
     async def run() -> None:
         async with open_job(session.config, note) as job:
             need_standby(job, "member")
+            if (guest := job.site.journal.state.seats.guest) and guest.is_site:
+                raise Refusal(
+                    f"{guest.name} is a guest, and could not follow. Run `place remove` first, or migrate later."
+                )
             standby, writer = job.site.peer_name, job.site.name
         await at_both_sites(session.config, standby, writer, command, note)
 

@@ -111,6 +111,10 @@ class Layout(Struct):
     def protected(self) -> set[str]:
         return {table_of(kind) for kind, one in self.adopted.items() if one.enforced and kind.startswith(TABLE)}
 
+    @property
+    def kept_sequences(self) -> set[str]:
+        return {name for name, one in self.sequences.items() if one.is_kept}
+
     def lacks_key(self, name: str) -> bool:
         return name in self.tables and self.tables[name].is_keyless
 

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 
 from siteswitch.adoption.tables.database import Tables
 from siteswitch.protocol.journal import Intent, State
-from siteswitch.protocol.layouts import Layout, differences
+from siteswitch.protocol.layouts import Layout, differences, sequence_obstacles
 from siteswitch.protocol.messages.scribes import NoteTables
 from siteswitch.protocol.transactions import TABLE, is_row
 from siteswitch.protocol.versions import Version
@@ -139,20 +139,25 @@ async def follow_releases(own: Tables, theirs: Tables) -> None:
             pass
 
 
+def fits(site: Site, name: str, layout: Layout, wanted: Layout) -> bool:
+    """Whether this site has the table as the other does, and each sequence that is kept there and no column owns."""
+    layouts = {site.name: layout, site.peer_name: wanted}
+    problems = (*differences(name, layouts), *sequence_obstacles(wanted.kept_sequences, layouts))
+    return name in layout.tables and not problems
+
+
 async def adopt_again(site: Site, own: Tables, name: str, wanted: Layout) -> None:
     kind = TABLE + name
     if (mine := (await own.adopted()).get(kind)) and mine.enforced and mine.whole:
         return
     await own.expect_copy(kind, observed_too=True)
     layout = await own.layout()
-    if (
-        wanted.adopted[kind].is_complete
-        and name not in wanted.changed
-        and not any(differences(name, {site.name: layout, site.peer_name: wanted}))
-        and await own.call(
-            "take_if_empty", str(layout.tables[name].oid), kind, site.config.parity_of(site.name), timeout_s=3600
-        )
-    ):
+    if not (wanted.adopted[kind].is_complete and name not in wanted.changed and fits(site, name, layout, wanted)):
+        return
+    parity = site.config.parity_of(site.name)
+    if kept := wanted.kept_sequences:  # Any table's rows may hold their numbers, so no copy is whole without them.
+        await own.keep_sequences({one: layout.sequences[one].oid for one in kept}, parity)
+    if await own.call("take_if_empty", str(layout.tables[name].oid), kind, parity, timeout_s=3600):
         await own.fill(kind)
         await take_numbers(site)
         await own.mark_whole(kind)

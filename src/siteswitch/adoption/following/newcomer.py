@@ -4,7 +4,6 @@ import logging
 
 from siteswitch.adoption.following import adoptions
 from siteswitch.adoption.tables.database import Tables
-from siteswitch.protocol.layouts import Layout, differences
 from siteswitch.protocol.transactions import TABLE, table_of
 from siteswitch.site import Site
 
@@ -32,7 +31,9 @@ async def take_adoptions(site: Site, own: Tables) -> None:
     if not kinds and await own.generation() >= generation:
         return
     wanted, layout = await theirs.layout(), await own.layout()
-    kinds = [kind for kind in kinds if not kind.startswith(TABLE) or _fits(site, table_of(kind), layout, wanted)]
+    kinds = [
+        kind for kind in kinds if not kind.startswith(TABLE) or adoptions.fits(site, table_of(kind), layout, wanted)
+    ]
     await site.journal.survey()
     await adoptions.await_rows(site, own, written := site.journal.tip.last, _WHOLE_S)
     await site.journal.changed.until(lambda: site.journal.state.sites[site.name].verified >= written, _FILES_S)
@@ -51,7 +52,3 @@ async def take_adoptions(site: Site, own: Tables) -> None:
                     await own.mark_whole(kind)
         if not await _lacking(own, theirs):
             await own.set_generation(generation)
-
-
-def _fits(site: Site, name: str, layout: Layout, wanted: Layout) -> bool:
-    return name in layout.tables and not any(differences(name, {site.name: layout, site.peer_name: wanted}))
