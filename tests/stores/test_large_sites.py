@@ -8,9 +8,11 @@ import pytest
 from msgspec.structs import replace
 
 from siteswitch.payload import Payload
+from siteswitch.protocol.operations import Audit, Operation
 from siteswitch.stores.cassandra import bodies as cassandra
 from siteswitch.stores.cassandra.bodies import CassandraBodies
 from siteswitch.stores.postgres import PostgresCasebook, PostgresRows
+from siteswitch.stores.postgres import casebook as casebook_module
 from siteswitch.stores.s3 import small as s3_small
 from siteswitch.stores.s3.bodies import S3Bodies
 
@@ -77,3 +79,20 @@ async def test_the_connections_that_a_burst_of_small_reads_leaves_are_closed(sto
         assert len(node._idle) == 1
     finally:
         await store.close()
+
+
+@pytest.mark.parametrize("shard", ["postgres"], indirect=True)
+async def test_a_record_waits_for_a_connection_of_its_own_while_the_server_takes_no_more(shard, casebook, monkeypatch):
+    database, refused = casebook._database, asyncio.Event()
+
+    async def full(*_, **__):
+        refused.set()
+        raise asyncpg.TooManyConnectionsError("sorry, too many clients already")
+
+    monkeypatch.setattr(casebook_module, "_FULL_S", 60)
+    database._drop_idle()
+    async with database.session(60):
+        monkeypatch.setattr(database, "_connect", full)
+        saving = asyncio.create_task(casebook.save(Operation("waits", Audit(), "operator", 1.0)))
+        await refused.wait()
+    assert await saving

@@ -1,5 +1,6 @@
 """`Casebook` on PostgreSQL. It has a schema of its own in each shard's database, and is not replicated."""
 
+import asyncio
 import re
 from collections.abc import Sequence
 
@@ -11,13 +12,16 @@ from siteswitch.protocol.cases import Finding, FindingState
 from siteswitch.protocol.findings import UNSETTLED
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.operations import Operation
+from siteswitch.runtime import clock
 from siteswitch.stores.base import NotSent, NotUpgraded
 from siteswitch.stores.postgres.columns import from_key
-from siteswitch.stores.postgres.database import TIMEOUT_S, Database, allowance, script
+from siteswitch.stores.postgres.database import TIMEOUT_S, Database, ServerFullError, allowance, script
 from siteswitch.stores.postgres.rows import PostgresRows
 from siteswitch.stores.postgres.turns import MOST
 
 _FORMAT = 1
+_FULL_S, _AGAIN_S = 1.0, 0.05
+"""While the server takes no new connection, a record waits this long for one that another call is using."""
 _SCHEMA = "siteswitch_casebook"
 _encode = msgspec.msgpack.encode
 _decode_operation = msgspec.msgpack.Decoder(Operation).decode
@@ -36,7 +40,14 @@ class PostgresCasebook:
 
     async def save(self, operation: Operation) -> bool:
         row = operation.id.encode(), operation.revision, operation.started, _encode(operation), operation.routine
-        return bool(await self._database.value("SELECT save($1, $2, $3, $4, $5, $6)", *row, operation.position))
+        deadline = clock.now() + _FULL_S
+        while True:
+            try:
+                return bool(await self._database.value("SELECT save($1, $2, $3, $4, $5, $6)", *row, operation.position))
+            except NotSent as error:
+                if not isinstance(error.__cause__, ServerFullError) or clock.now() > deadline:
+                    raise
+            await asyncio.sleep(_AGAIN_S)
 
     async def operation(self, id_: str) -> Operation | None:
         rows = await self._reading.fetch(f"SELECT packed FROM {_SCHEMA}.operations WHERE id = $1", id_.encode())
