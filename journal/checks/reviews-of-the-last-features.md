@@ -22,7 +22,7 @@ Three early commits on sick machines were not read.
 | --- | --- |
 | If another role is made the owner of a function or an operator in `public`, and an adopted table has a function with no search path of its own, the standby applies no table's rows. Only a `GRANT` is refused. `check` and `status` name it, and after `ALTER FUNCTION` the standby catches up whole. | Shown on a lab with a view, whose owner counted until 74287c83 |
 | A single listed file that has vanished below a watermark is reported by the comparison that follows a failover, and not by its first report. | Shown in the simulation. The guarantees allow it. |
-| A row that the writer has lost unnoticed is no finding at a guest, so its only copy could leave with the standby. Run `reconcile` before `place remove`. | Read |
+| A row that the writer has lost unnoticed is no finding at a guest, so its only copy could leave with the standby. Run `audit` before the trade, as the manual says. | Read |
 | If both databases are restored to before a `rekey`, puts go bare until the next one. The manual says so. | Read |
 | Where cells share a body store, a failed look in one restarts the drain's look in all. | Read |
 
