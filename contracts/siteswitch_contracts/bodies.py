@@ -91,7 +91,8 @@ async def test_a_scan_resumes_behind_any_page(bodies, kind):
             listed.extend(page)
 
         await bodies.list_tokens(take)
-        scanned = [name_token(*found) async for _, page in bodies.scan() for found in page]
+        # A scan also names what others have put in the store, and those have no token.
+        scanned = [name_token(*one) async for _, page in bodies.scan() for one in page if not isinstance(one, str)]
         assert sorted(token[:NAME_BYTES] for token in listed) == sorted(scanned)
 
 
