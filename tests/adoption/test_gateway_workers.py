@@ -57,6 +57,8 @@ async def test_the_workers_end_together(app, killed):
         first.wait(60)
 
     def has_ended(worker):
-        return not worker.is_running() or worker.status() == psutil.STATUS_ZOMBIE
+        with contextlib.suppress(psutil.NoSuchProcess):
+            return worker.status() == psutil.STATUS_ZOMBIE
+        return True
 
     await app.until(lambda: asyncio.to_thread(all, map(has_ended, workers)))
