@@ -223,6 +223,7 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [applier-copying-and-cells](checks/applier-copying-and-cells.md) | An independent check of the applier, of replicating by the journal, and of the comparison |
 | [outside-scripts-of-0.7.0](checks/outside-scripts-of-0.7.0.md) | Which of the earlier bugs' scripts have run |
 | [ways-in](checks/ways-in.md) | A recorded check through both gateways and Django |
+| [where-the-features-meet](checks/where-the-features-meet.md) | A move to a new site by the manual, and 0.7.0's other features beside a guest |
 | [reviews-of-the-last-features](checks/reviews-of-the-last-features.md) | What the reviews of 0.7.0's last features found, and which checks they eased |
 | [long-checks](checks/long-checks.md) | How far the drills and the earlier bugs' scripts got |
 | [changed-tests-of-0.6.0](checks/changed-tests-of-0.6.0.md) | Which changed tests are as strict, and which are not |

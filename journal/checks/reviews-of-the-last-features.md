@@ -14,7 +14,7 @@ A checker who wrote none of them read each change from 4f7d6bae to ed8fcb29 that
 | `init` from an inventory | It could make a new authority for a deployment that had one. |
 
 These were only read: public files, `migrate`, the health hooks, the comparison of unstamped files, the typed states of lost writes, `rekey`, `upgrade --finish`, and adopted tables at a new site.
-Three early commits on sick machines were not read.
+Three early commits on sick machines were [read later](where-the-features-meet.md).
 
 ## What remains
 
