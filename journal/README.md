@@ -17,6 +17,8 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [loss-states](loss-states.md) | Each lost write has one typed state, and no rule reads a sentence. |
 | [armed-failover](armed-failover.md) | A failover can be allowed beforehand. It counts its loss before it opens. |
 | [uploads](uploads.md) | A large put is acknowledged once the standby has it. |
+| [new-site](new-site.md) | A guest fills with no vote, and then trades places in two entries. |
+| [rolling-upgrades](rolling-upgrades.md) | A level in the journal says which release's rules hold. |
 | [findings](findings.md) | A finding has one table of transitions, and damage that comes back opens its line again. |
 | [checksums](checksums.md) | A keeper checks all that it reads, and mends a damaged file from one peer. |
 | [cell-by-cell](cell-by-cell.md) | Each cell is promoted, reported on and repaired by itself, and a failover answers in time whatever hangs. |

@@ -68,3 +68,40 @@ These are `bench pause --switches 4 --pages 5000` at `d0a7b58a`, with `--replica
 | Cores of all nodes | 21.9, 23.2, 23.6 | 20.5, 22.3, 22.6 | 13.7, 14.0, 14.8 | 13.1, 12.2, 13.3 |
 
 The journal sends under two fifths of the bytes, and takes about a core less. In the quiet rounds the pauses cannot be told apart. The default stays, since the long drills have not run by the journal.
+
+## The changes to the report and the repair, by themselves
+
+These are `bench emergency`, before and after [the work on forty cells](forty-cells-recovery.md). The newer commit also has [the changes for sick machines](sick-machines.md).
+
+| | `4f7d6bae` | `7cd3e082` |
+| --- | --- | --- |
+| CPU-seconds waited for the host | 40, 6, 3 | 2, 56, 1 |
+| Until writes open, s | 0.77, 0.72, 0.89 | 0.72, 0.82, 0.74 |
+| The report, s | 2.68, 2.29, 2.54 | 2.29, 2.87, 2.24 |
+| Reading it to its end, s | 1.90, 1.77, 1.85 | 1.34, 1.39, 1.19 |
+| The rejoin and repair, s | 12.8, 12.1, 12.1 | 11.2, 12.7, 11.9 |
+
+Only the reading is clearly quicker. The other changes were for many cells, and this lab has one.
+
+## With forwarded uploads, seats and the armed failover
+
+Here 0.6.1 was unchanged. The host starved both machines in the first round. The newer commit's rounds are longer, since they include `bench armed`.
+
+| | 0.6.1 | `ed8fcb29` |
+| --- | --- | --- |
+| CPU-seconds waited for the host | 658, 32, 4 | 334, 46, 10 |
+| `bench pause --switches 6 --pages 10000 --no-patroni` | | |
+| The median pause, s | 0.88, 0.34, 0.35 | 0.36, 0.27, 0.27 |
+| The worst, s | 1.29, 0.43, 0.44 | 0.42, 0.38, 0.34 |
+| `bench gateway --files 0` | | |
+| Prepared reads a second | 3589, 3979, 4085 | 6411, 7093, 7223 |
+| The gateway's CPU for each, us | 268, 241, 237 | 145, 132, 130 |
+| A lone read, ms | 1.23, 1.12, 0.94 | 0.72, 0.64, 0.53 |
+| A lone commit, ms | 188, 186, 182 | 103, 104, 101 |
+| A commit among 32 clients, ms | 212, 208, 206 | 126, 124, 121 |
+| `bench armed` | | |
+| From the cut until it fires, s | | 3.21, 3.20, 3.16 |
+| Until writes of every kind, s | | 4.26, 4.10, 3.97 |
+
+In each quiet run the first switch was the worst. At `d2874237` the worst were 0.32 and 0.28 s, on another machine, so we cannot say whether that has grown.
+Of the armed failover's time after it fires, 0.40 to 0.45 s goes to applying the tombstones.

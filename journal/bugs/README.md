@@ -595,6 +595,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [The repair's own puts went bare](repairs-went-bare.md)
 - [Django's replacement of a small file was not carried](replaced-small-file-goes-bare.md)
 - [`rejoin` overruled the last choice on a conflict](replay-overrules-a-choice.md)
+- [A report that was asked for too early said that nothing was lost](report-asked-too-early.md)
 - [A failover's report waited for an opening that had been voided](report-waits-for-a-void-opening.md)
 - [No fix: without a second place, a report cannot be complete](report-without-two-places.md)
 - [After a failover, a resent upload was acknowledged and stored nothing](resend-acknowledged-without-its-body.md)

@@ -53,6 +53,15 @@ The goal was 1,700. Only 364 ran, since they waited whenever the machine's load 
 
 Two failures in 364 is about the rate of 0.6.1.
 
+## Fresh seeds and drills beside the last features
+
+Seeds 7300000 to 7300279 ran on nine commits from 4f7d6bae to 5679585c: 140 plain, 72 with `--lose-data`, and 68 with `--carry all --repair`. None failed. None had the seats, and only 52 had forwarded uploads.
+
+At 4f7d6bae, 25 of the 61 drills ran once each, bare and with `--repair`, at load averages of up to 129. All passed:
+aborted-switches, bodies-without-rows, busy-housekeeping, careless-copy, cuts-during-switches, dangling-rows, expired-tombstones, frozen-nodes, harmless-commands, hung-database, hung-fence, interrupted-rejoin,
+killed-nodes, lagging-blobs, lagging-defaults, late-blob, long-partition, new-writer-lost, power-cuts, preflight, restored-nodes, returning-deletes, second-failover, stranded-resends and wiped-nodes.
+The others, and every drill's other three forms, did not run, since the machine had no room.
+
 ## The nine seeds that failed on 0.6.1
 
 | Seeds | Fault | Its script, in tests/simulation/ |
