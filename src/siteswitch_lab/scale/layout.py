@@ -19,6 +19,7 @@ _CELLS_PER_RELAY, _RELAYS_PER_MACHINE = 4, 5
 class Machine(NamedTuple):
     cores: int
     roles: tuple[Role, ...]
+    is_replica: bool = False
 
 
 def _relays(cells: int) -> int:
@@ -39,7 +40,7 @@ def _central(cells: int) -> list[Machine]:
 def _packed(cells: int) -> list[Machine]:
     """A cell's readers are beside its web processes, so that a held read crosses no network."""
     front = Machine(6, ("web", "web", "web", "reader", "reader", "reader", "cache", "blobs"))
-    primary, replica = Machine(4, ("rows", "auditor", "blobs")), Machine(4, ("rows", "content", "blobs"))
+    primary, replica = Machine(4, ("rows", "auditor", "blobs")), Machine(4, ("rows", "content", "blobs"), True)
     return _central(cells) + [front, primary, replica] * cells
 
 
@@ -99,17 +100,19 @@ RUNS = {
 
 def inventory(shape: Shape, machines: Mapping[str, Sequence[str]], **settings: Any) -> str:
     """A machine is given as NAME, or as NAME:CORES in any order. The first of a size get the central roles, and those
-    beyond the need are left out."""
+    beyond the need are left out. Replicas come last, so that no cell has two of the slowest."""
     hosts = []
     for place, wanted in shape.machines(len(machines["clients"])).items():
         if (count := len(machines[place])) < len(wanted):
             raise UsageError(f"With {shape.cells} cells, {place} needs {len(wanted)} machines, and has {count}.")
         free = [given.partition(":")[::2] for given in machines[place]]
-        for machine in wanted:
+        names = {}
+        for number, machine in sorted(enumerate(wanted), key=lambda numbered: numbered[1].is_replica):
             if not (fit := next((one for one in free if one[1] in ("", str(machine.cores))), None)):
                 raise UsageError(f"With {shape.cells} cells, {place} needs more machines of {machine.cores} cores.")
             free.remove(fit)
-            hosts.append({"names": [fit[0]], "place": place, "roles": [*machine.roles, "meter"]})
+            names[number] = fit[0]
+        hosts += [{"names": [names[n]], "place": place, "roles": [*one.roles, "meter"]} for n, one in enumerate(wanted)]
     data = shape.cells * shape.data_share
     sizes = {"shards": shape.cells, "pages": round(data * _PAGES_PER_CELL), "media": round(data * _FILES_PER_CELL)}
     switches = dict.fromkeys(("cells", "bucket_per_shard", "pages_list_files", "lags", "small_disks"), True)
