@@ -90,9 +90,9 @@ def _table(phases: Figures, emergency: Figures, facts: Figures) -> Figures:
     done = [one for one in tries if (one["phase"], one["outcome"]) == ("switches", "done")]
     at_least("switches_done", course["switches"], len(done))
     at_most("switch_tries_not_done", 0, planned.total() - planned["done"] if planned else None)
-    table["switch_tries_as_machines_were_lost"] = {
-        "value": Counter(one["outcome"] for one in tries if one["phase"] == "lost_machines")
-    }
+    amid_losses = Counter(one["outcome"] for one in tries if one["phase"] == "lost_machines")
+    at_least("switch_tries_as_machines_were_lost", 1, amid_losses.total() if "lost_machines" in phases else None)
+    table["switch_tries_as_machines_were_lost"]["outcomes"] = dict(amid_losses)
     at_most("worst_pause_seconds", 0.5, _at(switches, "pause", "worst"))
     at_most("failed_writes_in_switches", 0, _at(switches, "writes", "errors"))
     at_least(

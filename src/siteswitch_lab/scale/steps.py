@@ -277,13 +277,13 @@ class Steps:
         trial = self._trial
         lost = [node for node in self._victims() if node.role != "meter"]
         self._resume()
+        trial.lift_lags()  # With a machine gone it takes seconds, in which the switches would miss the cut.
         at = time.monotonic() + max(self._power.notice_s, _SWITCHING_BEFORE_S)
         cut, struck = self._cut_power([node.name for node in lost], at), []
-        wait([cut], max(0, at - _SWITCHING_BEFORE_S - time.monotonic()))
+        wait([cut], max(0, at - max(self._power.notice_s / 3, _SWITCHING_BEFORE_S) - time.monotonic()))
         with self.phases.measured("lost_machines") as figures:
             figures["lost"] = [node.name for node in lost]
             figures["cells_hit"] = sorted({cell for node in lost if (cell := cell_of(self._plan, node)) is not None})
-            trial.lift_lags()
             while not cut.done():
                 step = self.switches.order("lost_machines", "--drain-timeout-s", "15")
                 if not is_struck(self._plan, trial.standby, lost, step.result):
