@@ -82,6 +82,8 @@ def test_no_section_is_left_out():
 
 
 def test_a_move_a_failback_and_a_new_witness(lab, follow, workers, wiki, wait_for, tmp_path):
+    wait_for(lambda: lab.run("arm", "--to", "west", "--dry-run")[0] == 0)
+    follow("An armed failover")
     with workers() as work_at:
         work_at("east")
         assert "as east does" in follow("Planned move")
