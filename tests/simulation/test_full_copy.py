@@ -146,7 +146,7 @@ async def cut_a_copy_of_rows_short(world, clients, faults, operator):
         return await revisions(versions)
 
     transfer._BATCH_BYTES = 1  # The script has a process of its own.
-    pace._FIRST_BYTES = pace._MOST_BYTES = 1
+    transfer.Pace, pace._MOST_BYTES = partial(pace.Pace, 1), 1
     source.revisions = half_then_fail
     rows.restore(Tables(marks={lane: [0] for lane in LANES}))
     await until(lambda: all(map(rows.head, keys)))
