@@ -81,7 +81,8 @@ async def take_over_again_after_a_rival(world, faults, operator, work):
             working = asyncio.create_task(work)
             await asyncio.sleep(0.5)
             disaster.enter_context(faults.stopped("east"))
-        await operator.order(Failover("west", confirm_down=("east",)))
+            # The cut outlasts the seal, or an entry that is on its way might still reach west.
+            await operator.order(Failover("west", confirm_down=("east",)))
         assert (await working).outcome == "unknown"
     with faults.stopped("west"):
         await asyncio.sleep(2)
