@@ -33,14 +33,20 @@ _PROTECTIONS = {
 
 
 @asynccontextmanager
-async def serve(config: Config, node: Node, desk: Desk | None) -> AsyncIterator[None]:
-    """Listen on `node.http`, if it has one, for as long as the context is open."""
+async def serve(config: Config, node: Node, desk: Desk | None, *, unseated: bool = False) -> AsyncIterator[None]:
+    """Listen on `node.http`, if it has one, for as long as the context is open.
+
+    A controller that is `unseated` has no desk, and sends its callers on to another.
+    """
     if node.http is None:
         yield
         return
     tls = server_tls(config.tls)
     host, port = split_address(node.http)
-    runner = web.AppRunner(_application(config, desk), access_log=None, logger=request_log, shutdown_timeout=0.5)
+    app = _application(config, desk)
+    if unseated:
+        app.router.add_route("*", "/api/{rest:.*}", _no_desk)
+    runner = web.AppRunner(app, access_log=None, logger=request_log, shutdown_timeout=0.5)
     await runner.setup()
     try:
         await web.TCPSite(runner, host, port, ssl_context=tls).start()
@@ -54,7 +60,6 @@ def _application(config: Config, desk: Desk | None) -> web.Application:
     app.on_response_prepare.append(_protect)
     app.router.add_get("/metrics", metrics.handler(desk, len(config.places)))
     if desk is None:
-        app.router.add_route("*", "/api/{rest:.*}", _no_desk)
         return app
     gate, routes = Gate(config, desk), [*looking.routes, *orders.routes, *report.routes, *conflicts.routes]
     for route in routes:
@@ -67,7 +72,7 @@ def _application(config: Config, desk: Desk | None) -> web.Application:
 
 
 async def _no_desk(_: web.Request) -> web.Response:
-    raise Refusal(503, "This is no controller of a site that has a seat. Ask another.")
+    raise Refusal(503, "This controller's site has no seat. Ask another.")
 
 
 def _fixed(body: bytes, content_type: str) -> Handler:

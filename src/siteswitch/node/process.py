@@ -103,8 +103,9 @@ async def _serve_in_site(config: Config, name: str) -> None:
 async def _hosting(
     config: Config, node: Node, service: Keeper | Mender | Service, handler: Handler
 ) -> AsyncIterator[None]:
-    desk = service if isinstance(service, Controller) and not isinstance(service, GuestController) else None
-    async with answerer.serve(config, node, handler) as leave, api.serve(config, node, desk):
+    unseated = isinstance(service, GuestController)
+    desk = service if isinstance(service, Controller) and not unseated else None
+    async with answerer.serve(config, node, handler) as leave, api.serve(config, node, desk, unseated=unseated):
         if isinstance(service, Scribe):
             # Only a scribe has no stand-in for a call in progress: a delete that it drops has an unknown outcome.
             _before_stopping(leave, service.resign)
