@@ -130,8 +130,8 @@ def test_a_caller_that_gives_up_on_closing_cancels_nobody_who_waits_for_the_open
     assert [VirtualLoop().run(main())] == closed == ["client"]
 
 
-@pytest.mark.parametrize(("silent_nodes", "problems"), [(1, 0), (2, 1)])
-async def test_a_trial_write_passes_over_one_silent_node(silent_nodes, problems):
+@pytest.mark.parametrize(("silent_nodes", "problems"), [(1, 0), (4, 0), (5, 1)])
+async def test_a_trial_write_passes_over_four_silent_nodes(silent_nodes, problems):
     names = []
 
     async def write(name):
@@ -142,7 +142,7 @@ async def test_a_trial_write_passes_over_one_silent_node(silent_nodes, problems)
     stores = SimpleNamespace(cells=[SimpleNamespace(bodies={"blobs": SimpleNamespace(try_write=write)})])
     trying = trials.try_write(stores, trials.Part("blobs", "blobs", (0,)), "guard", "east", lambda: None)
     assert len(await trials.attempt("east blobs", "write", trying)) == problems
-    assert len(set(names)) == 2
+    assert len(set(names)) == len(names) == min(silent_nodes + 1, 5)
 
 
 def test_a_request_tries_only_four_of_many_silent_nodes():
