@@ -1,40 +1,50 @@
 # Where the time goes
 
-`siteswitch bench fleet judge` prints these tables from a run's record. [The second climb](full-size/second-climb.md) describes the runs.
+`siteswitch bench fleet judge` prints these tables from a run's record. [The third climb](full-size/third-climb.md) describes the run at the full size, and [the second](full-size/second-climb.md) the thin ones.
 
 ## The full size
 
-250 machines with 1,167 cores, 40 million pages of 2 KB, 400 million files of which most have 256 bytes, 2,000 edits and 400,000 reads a second, at `cda834ff` and the defaults.
-**The run did not get past its switches,** so the rows for a failover, a comparison and a rejoin are only in the two smaller runs below. The switch is the one that was done, of four.
+254 machines with 1,194 cores, 40 million pages of 2 KB, 400 million files of which most have 256 bytes, 2,000 edits and 400,000 reads a second, at `7cd3e082` and the defaults. The run passed.
+The switch is the one of two that paused for longer.
 
 |  | Half; 90%; the last, s | The least, s | Computing; sending; on disk; stolen; waiting, % | Waiting for | The last |
 | --- | --- | --- | --- | --- | --- |
-| loading | 213.6; 280.7; 467.1 (of 240) | 116: its computing spread over every core, or its bytes over every disk, whichever is longer | 37; 6; 1; 8; 49 |  | east-meter-103: a slower machine; east-meter-94: a slower machine; east-meter-118: a slower machine |
-| filling | 127.7; 182.9; 265.7 (of 234) | 2.09: a cell's texts and pages, read once from a disk | 22; 13; 1; 15; 50 | the stores' answers | west-web-55: a slower machine; west-web-56: a slower machine; west-web-54: a slower machine |
-| switch: from the command | 37.79; 38.18; 39.67 (of 40) | 0.16: a round trip to fence and hand over, and one for the first put | 24; 16; 2; 16; 42 | check 10.00 s; drain 25.29 s; fence 1.08 s; drain the rest 0.25 s; open the new epoch 0.47 s; write through a guard 3.76 s | 33: a slower machine; 2: a slower machine; 28: a slower machine |
-| switch: the pause | 0.393; 0.788; 2.273 (of 40) | 0.12: half a round trip to hand over, and one for the first put | 28; 16; 2; 14; 39 | the fence, the rest of the drain and the opening, as above | 33: a slower machine; 2: a slower machine; 28: a slower machine |
+| loading | 216.3; 308.7; 418.6 (of 240) | 115: its computing spread over every core, or its bytes over every disk, whichever is longer | 34; 6; 1; 8; 50 |  | west-meter-97: a slower machine; east-meter-114: a slower machine; west-meter-15: a slower machine |
+| filling | 131.2; 223.3; 252.4 (of 238) | 2.31: a cell's texts and pages, read once from a disk | 20; 13; 1; 16; 50 | the stores' answers | west-web-64: a slower machine; west-web-112: a slower machine; west-web-111: a slower machine |
+| switch: from the command | 29.69; 30.73; 32.04 (of 40) | 0.16: a round trip to fence and hand over, and one for the first put | 26; 17; 2; 14; 42 | check 18.49 s; drain 8.50 s; fence 0.39 s; drain the rest 1.29 s; open the new epoch 0.35 s; write through a guard 3.50 s | 29: a slower machine; 4: a slower machine; 26: a slower machine |
+| switch: the pause | 1.765; 2.804; 4.121 (of 40) | 0.12: half a round trip to hand over, and one for the first put | 24; 16; 2; 14; 45 | check 18.49 s; drain 8.50 s; fence 0.39 s; drain the rest 1.29 s; open the new epoch 0.35 s; write through a guard 3.50 s | 29: a slower machine; 4: a slower machine; 26: a slower machine |
+| failover: puts | 2.18; 3.041; 3.738 (of 40) | 0.16: a round trip to seal the old epoch, and one for the first put | 27; 12; 2; 12; 48 | check 0.20 s; seal 0.21 s; apply tombstones 1.80 s; report 13.73 s; write through a guard 0.00 s | 29: a slower machine; 24: a slower machine; 19: a slower machine |
+| failover: the report | 5.17; 6.075; 15.88 (of 40) | 0.16: a round trip to seal the old epoch, and one to record that the report is complete | 31; 13; 2; 12; 42 | check 0.20 s; seal 0.21 s; apply tombstones 1.80 s; report 13.73 s; write through a guard 0.00 s | 8: its disk; 10: a slower machine; 0: waiting for others |
+| filling the old site | 280.2; 390; 416.5 (of 107) | 2.31: a cell's texts and pages, read once from a disk | 22; 16; 2; 15; 46 | the stores' answers | east-web-45: waiting for others; east-web-46: waiting for others; east-web-83: a slower machine |
+| comparing: files | 391; 506; 1301 (of 40) | 1.67: a cell's index of files, read once from its three disks, with the rest beside that | 35; 18; 2; 11; 35 | the stores' answers | 29: a fault, and a slower machine; then 30 and 20 |
+| comparing: content | 539; 547; 620 (of 40) | 1.67: a cell's index of files, read once from its three disks, with the rest beside that | 35; 18; 2; 11; 35 | the slowest of forty listers | 28, 19 and 26 |
+| rejoin and repair | The repair alone: 9.496; 16.21; 72.73 (of 40) | 8.84: two round trips, and the 1085 MB written since the stall, once over the link | 34; 17; 2; 14; 32 | check 0.17 s; save the stranded writes 5.34 s; repair 25.06 s; catch up 41.93 s; wait for east to hold the repairs 9.07 s | 38: a slower machine; 29: a slower machine; 24: a slower machine |
+| lost machines: the longest wait | 0.18; 0.262; 111.4 (of 40) | 0.12: the pause of the switches that go on meanwhile | 26; 18; 2; 14; 40 | a switch, or a replica's promotion | 29: a fault; 0: a fault; 27: a slower machine |
 
 |  | Reads: median; p99, ms | Page puts: median; p99, ms | The least put, ms | Computing; sending; on disk; stolen; waiting, % |
 | --- | --- | --- | --- | --- |
-| steady_1.0 | 13.5; 1116.7 | 361.0; 2231.0 | 80 | 22; 16; 2; 18; 42 |
-| steady_0.8 | 12.3; 1217.7 | 352.0; 2135.4 | 80 | 24; 16; 2; 17; 41 |
+| steady_1.0 | 13.5; 558.3 | 330.3; 2016.2 | 80 | 23; 17; 2; 14; 44 |
+| steady_0.8 | 12.3; 394.8 | 318.8; 2437.3 | 80 | 24; 17; 2; 13; 44 |
+| survivor | 17.4; 512.0 | 397.8; 1541.8 | 80 | 48; 16; 3; 10; 23 |
 
-The pause's row is worked out again from the same record. The one in `run-c-second.json` is negative, since it counted from a slow answer of the old site's that came after the new one had opened.
-Six web processes had not filled when the run went on after 307 s.
+The times of comparing are worked out again from the same record, by each cell's first log line. Their shares are of the first 860 s. The rejoin's row has only the repair, since its catching up was not measured rightly.
+Two web processes had not filled when the run went on, and thirteen of the old site's.
 
 | Phase | Times the least | The tail, from 90% to the last | What it says |
 | --- | --- | --- | --- |
-| Loading | 4 | 40% of the time | The last three had 33 to 38% stolen, and cores at 61 to 82% of the median speed. |
-| Filling | Over 127 | Over 31% | Half of all cores are idle, since a cell has only three processes to fill. In one cell each used 85% of a core. The last had 50% stolen. |
-| A switch, from the command | 248 | 4% | It waits. The check and the drain took 35 of its 40 s, and each ends only with the slowest cell. |
-| Its pause | 19, and 3.3 for half the cells | 65% | The last three cells each had a machine with 37 to 60% stolen. |
-| A page put | 4.4 at the median, and 27 at p99 | | Machines were 41% idle, but a fifth of them had over 30% stolen. |
-| A failover's puts, in thin cells | 14, and 20 when bare and before the wait for old leases went | 10% and 4% | It waits, mostly for the tombstones to be applied. |
-| Its report, in thin cells | 68, and 111 when bare | 1% and 57% | Carried, the machines were 74% busy, and every cell took about 10 s. Bare, three cells' work was begun again on one machine. |
-| A rejoin, in thin cells | 15, and 12 when bare | None seen, and 27% | The machines were 70% busy, with copying content or with repairing. |
+| Loading | 3.6 | 26% of the time | The last three were slower machines. |
+| Filling | Over 109 | Over 12% | Half of all cores are idle, since a cell has only three processes to fill. |
+| A switch, from the command | 200 | 4% | It waits. The check took 18 of its 32 s, and the drain 8.5. |
+| Its pause | 34, and 15 for half the cells | 32% | The rest of the drain took 1.3 s, since the standby never came closer than a second. |
+| A failover's puts | 23 | 19% | Applying the tombstones took 1.8 s. |
+| Its report | 99 | 62% | One cell waited for its disk. Without it, the report would have taken 6.2 s. |
+| Comparing the files | 780, and 230 for half the cells | 61% | Garage lists 18,000 to 50,000 names a second. The last cell began again. |
+| The rejoin | 9, by its 82 s | Not measured | Catching up took 42 s, and the repair 25. |
+| A page put | 4 at the median, and 25 to 30 at p99 | | Machines were 44% idle, but 37 of them had over 30% stolen. |
 
-**What to do next, by this table.** At the full size the time goes on waiting for the sickest cell, and not on work. So a switch must stop needing every cell to be well at the same moment, and a sick machine's roles must move sooner, to a machine that has room.
-In an emergency the machines are busy, so each must be given less to do: the report of a carried failover, and the copying of content into a site that returns.
+**What to do next, by this table.** The time still goes on waiting for the sickest cell. A listing needs a cursor, so that a fault costs seconds, and a slow lister's part of the content should move to others.
+A switch's check should not take 18 s. A cell needs a third place for its primary, since a starved replica left one with no writes for 111 s.
+Even the median cell misses the targets for the pause, the report and the comparison, so those need less work as well.
 
 ## How it is measured
 

@@ -2,7 +2,7 @@
 
 The brief's site has 40 cells: 40 million pages, 400 million files, 2,000 edits and 400,000 reads a second. [Four cells](../the-climb.md) have run. This page has the steps for the four runs that
 lead to the whole, and what was done to the lab so that they waste no machine time. [A and B](first-runs.md) and [most of C](run-c.md) were made for 0.6.0, and [again](second-climb.md) for 0.7.0, when C did not get past its switches.
-**D has not been made.** Run C burns 20 core-hours a minute.
+[The third climb](third-climb.md) took C to its end, and **it passed.** **D has not been made.** Run C burns 20 core-hours a minute.
 
 | Run | Its question | Machines, as count x cores | Options of the run |
 | --- | --- | --- | --- |
@@ -56,7 +56,7 @@ the disk that loses unsynced writes, and `$RESULTS` the folder that you can copy
    | 3 | `off`: 1% of the machines | Cut the listed `hosts` after `in_seconds`. Switches follow one another until they are gone. |
    | 4 | `on` | As 2. |
    | 5 | `release` | Give up every other machine, unless you want its logs. Packing the record takes a minute or two. |
-   | 6 | `fetch` | Copy `$RESULTS/record.zip`. |
+   | 6 | `fetch` | Copy `$RESULTS/record.zip`. Run C's had 81 MB. |
 
    A step that fails may skip its requests, so go by `action`. The run sees a cut by the silence of the machines' meters, and gives up on one that is 120 s late. It never runs a command on another machine.
    It prints each phase's rates as that ends. To end a run that is not worth going on with, send its process SIGTERM: it still packs its record.
@@ -92,7 +92,7 @@ The machines of the climb took 1.3 to 2.4 times as long as this one over an inde
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | Minutes | 2 | 2 | 6.5 | 2.5 | 4 | 7.5 | 2 | 4 | **About 30**, or 500 core-hours |
 
-These are the times of runs A and B. [Run C took half as long again](run-c.md). Run D's one-core machines will probably be saturated, as run B's two-core ones were.
+These are the times of runs A and B. [The whole of run C took 46 minutes and 933 core-hours](third-climb.md#the-full-size). Run D's one-core machines will probably be saturated, as run B's two-core ones were.
 
 ## The rehearsal
 

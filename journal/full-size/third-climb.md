@@ -62,3 +62,46 @@ The loading is unchanged. A primary's machine has no idle core for its first 130
 
 **Question.** At the product's defaults, does the brief's site keep every promise through a power cut, the comparison, the repair, switches and the loss of 1% of its machines, while a fifth of them are starved?
 One full cell has now passed every step, and forty thin ones most. Neither says how long the slowest of forty full cells takes, or whether a switch gets past it.
+
+At `7cd3e082`, on 254 machines, for 933 core-hours. **It passed:** all thirteen rules held over 1,889,091 writes, and both sites agreed with the clients on all 1,411,962 written keys.
+[result.json](result.json) is the benchmark's output, less two paths. [docs/scale.md](../../docs/scale.md#on-many-machines) sets each figure beside its target, and nearly every one for speed is missed.
+
+| Seconds | Starting the machines, and copying | Loading | Filling | Warm-up and steady | The emergency | Two switches | Lost machines | The comparison's end | The last reads |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Taken | 500 | 452 | 256 | 45 | 634 | 112 | 160 | 434 | 194 |
+
+In the steady phases 119 of the sites' 250 machines had over 10% of their time stolen, and 37 over 30%. Both switches were done at the first try, where the second climb had one of four.
+The logs show six replicas taking over from a starved primary, and no scribe's long turn.
+
+**What the pass does not show.**
+
+- **No switch was under way when the three machines were lost.** We cut the first 3.5 s early, and the benchmark was still lifting its lags when the last had gone. So it lost them under load, but between switches.
+  The benchmark now begins its switches sooner, and has a row that calls this a miss. Only one full cell has lost a machine in a switch.
+- **Cell 29 acknowledged no write for 111 s** after it lost its primary's machine. Its replica's machine had 41 to 48% stolen and no idle time, and its database and Garage node timed out there.
+  The rule of 60 s is about the whole site, so it did not object. In 90% of the cells the longest wait was under 0.3 s.
+- Puts were carried, so the stall lost hardly anything: the report had 971 keys. The repair of 60,000 lost writes has run only in thin cells.
+- The comparison ended 55 s before its time limit, and with no load.
+
+| What it showed, worst first | The evidence |
+| --- | --- |
+| **A cell's listing begins again from nothing** when its auditor dies. | Thirty-nine cells had compared their files after 268 to 594 s. Cell 29, with a starved Garage node, had not after 745 s, and then the lot took its auditor's machine. It ended after 1,301 s. |
+| The content's comparison waits for the slowest of forty listers. | No cell ended before 535 s, and the last after 620. One cell alone takes 52 to 124 s. |
+| A few cells fail most of the reads that fail. | 0.4 to 0.7% failed in the steady phases, and 3.2% while the old site filled, of which cell 30 had four fifths. Most were shed by a reader whose queue was full. Cell 29's front at east had up to 65% stolen. We did not look into cell 30. |
+| A switch still waits for its slowest cell. | The two took 33 and 48 s, and accepted pauses of 2.3 and 2.1 s, since the standby came no closer than a second. |
+| One cell made the report take 16 s. | Thirty-nine had ended after 6.2 s. Cell 8 ended after 6.8 s and again after 15.9, on a machine that spent 57% of that time waiting for its disk. |
+| A replica's disk is nearly full. | Four had about 1 GB left while their Cassandra's folder doubled, probably in its first compaction. |
+
+No cell needed the second walk for files without stamps.
+
+**By hand.** We cut and restored the power, and read logs and counters. Before the start we changed the inventory, since the layout had given the two slowest machines of each site to one cell. It now makes the same choice by itself.
+Nothing else was done to the run. Its record was judged with the later row for the lost machines' switches, and with the same checker.
+
+**Three rows of its `where_the_time_goes` are wrong,** and [the account](../where-the-time-goes.md) corrects them from the same record where it can.
+The two for comparing take a cell's last log line, and each retry logs them all again. The rejoin's `caught_up_seconds` compared versions in two encodings, so nearly every cell seems to have caught up at the first look.
+
+Our wrong guesses:
+
+- We planned 720 core-hours. Copying the tree took 110 s a second time, since it had changed, and the restarted listing took 140 core-hours. Skipping the thin rungs is what paid for it.
+- We thought it unlikely that the lot would take the one cell that was still comparing. A comparison needs a cursor within its listing.
+- We expected the rejoin to be the danger. It took 82 s, half of what forty thin cells had taken.
+- The set-up hardly shrank: loading took 452 s against 491, and filling 256 against 307.
