@@ -24,6 +24,7 @@ def failover_rows(last_speed=100, busiest=0, **last_shares):
         shares = {"computing": 20, "sending": 10, "on_disk": 0, "stolen": 0} | (last_shares if is_last else {})
         second = [100, *shares.values(), 100 - sum(shares.values()), 0, 0, busiest]
         finished = [("report", cell, CLOCK + 10 + 2 * (cell + 1)), ("report", cell, CLOCK + 5)]
+        finished += [("names blobs", cell, CLOCK + at) for at in (21 + cell, 39)]
         samples = [[100 * CLOCK, *[0] * 8], *[second] * 40]
         news.append({"machine": name, "loaded_at": None, "samples": samples, "finished": finished})
     facts = {"hosts": hosts, "clock": CLOCK, "cells": CELLS, "pages": 10, "files": 10}
@@ -42,6 +43,7 @@ def test_a_phase_has_its_half_its_ninety_percent_its_last_and_its_shares():
     puts, report = rows["failover: puts"], rows["failover: the report"]
     assert (puts["finished"], puts["seconds"], puts["least_seconds"]) == ({"of": 10, "half": 5, "90%": 9}, 10, 0.16)
     assert (report["finished"], report["seconds"]) == ({"of": 10, "half": 10, "90%": 18}, 20)
+    assert rows["comparing: files"]["finished"]["half"] == 15, "a retry's line is not the cell's end"
     assert puts["shares"] == {"computing": 0.2, "sending": 0.1, "on_disk": 0, "stolen": 0, "waiting": 0.7}
     assert any(line.startswith("| failover: puts | 5; 9; 10 (of 10) | 0.16: ") for line in as_markdown(rows))
 

@@ -217,7 +217,7 @@ class Account:
             "filling the old site": self._filling(later, [peer_of(site)]),
         }
         for walk, title in _WALKS.items():
-            ends = self._logged(site, walk, (start, math.inf))
+            ends = self._logged(site, walk, (start, math.inf), first=True)
             least = index_s, "a cell's index of files, read once from its three disks, with the rest beside that"
             more = {"waiting_for": "the stores' answers", "command_seconds": compared}
             rows[f"comparing: {title}"] = self._row(start, ends, [site], least, **more)
@@ -258,9 +258,9 @@ class Account:
         puts = (call for call in reversed(self._acknowledged) if call.epoch == epoch and call.method == "PUT")
         return {self._cell(call): call.end for call in puts}
 
-    def _logged(self, site: str, what: str, span: Span) -> dict[int, float]:
-        """When each cell last logged that it had finished that."""
-        lines = sorted(self._machines.finished, key=lambda line: line[-1])
+    def _logged(self, site: str, what: str, span: Span, *, first: bool = False) -> dict[int, float]:
+        """When each cell last logged that it had finished that. A comparison logs it again with each retry."""
+        lines = sorted(self._machines.finished, key=lambda line: line[-1], reverse=first)
         return {cell: at for *which, cell, at in lines if which == [site, what] and span[0] <= at <= span[1]}
 
     def _cell(self, call: Call) -> int:

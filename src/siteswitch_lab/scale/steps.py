@@ -15,6 +15,7 @@ from obstore.exceptions import BaseError
 from obstore.store import S3Store
 
 from siteswitch.protocol.keys import key_hash
+from siteswitch.protocol.versions import pack
 from siteswitch.stores.object_names import name_of
 from siteswitch_lab import http, seed
 from siteswitch_lab.bench.base import Figures
@@ -22,7 +23,7 @@ from siteswitch_lab.drills.backdoor import Backdoor
 from siteswitch_lab.drills.base import stall, unstall
 from siteswitch_lab.errors import LabError
 from siteswitch_lab.judge.client import TIMEOUT_SECONDS
-from siteswitch_lab.judge.record import Key, Step
+from siteswitch_lab.judge.record import EPOCH_STRIDE, Key, Step
 from siteswitch_lab.judge.trial import RECOVERY_SECONDS, Trial
 from siteswitch_lab.judge.workload import key_at
 from siteswitch_lab.link import control
@@ -223,7 +224,7 @@ class Steps:
     def _rejoin(self, figures: Figures) -> None:
         """A cell has caught up once it holds all that had been acknowledged when the rejoin was ordered."""
         trial, ended = self._trial, threading.Event()
-        through = max(call.version for call in self._crowd.writes if call.acknowledged)
+        through = pack(*divmod(max(call.version for call in self._crowd.writes if call.acknowledged), EPOCH_STRIDE))
         watch = catching_up.watch(trial.lab.folder, trial.standby, through, trial.now, ended.is_set)
         watching = self._side.submit(asyncio.run, watch)
         try:
