@@ -674,6 +674,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [`pg_restore` at the standby brought deleted keys back](k26-pg-restore-at-standby.md)
 - [A refused write committed after its process had been frozen for two hours](k29-refused-write-commits-after-freeze.md)
 - [Running processes accepted the wrong shard's backup](k30-wrong-shards-backup.md)
+- [A sequence that was adopted late counted from 1 at the other site](late-sequence-counts-from-one.md)
 - [A URL with other libpq options passed `check --offline`, and then no write worked](libpq-options-fail-every-write.md)
 - [An application's `PGPORT` kept its guard from the database](list-of-ports-keeps-the-guard-out.md)
 - [A foreign object named `a//b` hid others from `audit`](odd-name-hides-objects.md)
@@ -698,6 +699,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A schema's upgrade kept giving way to the harness's own calls](upgrade-gives-way-without-end.md)
 - [Under steady commits, an upgrade of the schema never got its lock](upgrade-never-gets-its-lock.md)
 - [After an upgrade in an emergency, lost keys were served from the cache](upgrade-serves-cached-lost-keys.md)
+- [PostgreSQL 16 went on sending rows that its replica might lack](version-16-went-on-sending.md)
 - [Writes were refused after `pg_restore`, though `check` had passed](write-refused-after-pg-restore.md)
 
 ## With no test named

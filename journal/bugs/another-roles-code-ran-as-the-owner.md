@@ -15,3 +15,6 @@ We also thought of trusting the database's owner, as PostgreSQL's own advice doe
 **Cost.** A database that was first made before PostgreSQL 15 lets everyone create in `public`. If its tables' checks, indexes, domains or defaults use PL/pgSQL, it needs a `REVOKE`, or a `SET search_path` on those functions.
 
 **Test.** In tests/adoption/test_access.py, from `test_a_schema_is_not_opened_while_a_table_s_functions_may_seek_names_in_it` to `test_a_schema_is_opened_only_once_no_path_has_it`.
+
+**A later easing opened it again.** To let another role own a table in the schema, a type counted only if it had a namesake. But the owner of a domain can rename it with no right to create, after the snapshot in which we looked.
+An independent check showed that. Now only the types of tables, views and arrays need a namesake, and `test_a_type_that_another_role_could_rename_after_the_snapshot_closes_its_schema` holds the rest.

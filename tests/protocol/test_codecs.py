@@ -44,7 +44,8 @@ def values(shape):
         case shapes.IntType():
             return st.integers(shape.ge or 0, shape.le or 2**63 - 1)
         case shapes.FloatType():
-            return st.floats(shape.ge or shape.gt, shape.le, exclude_min=shape.gt is not None, allow_nan=False)
+            least = shape.gt if shape.ge is None else shape.ge
+            return st.floats(least, shape.le, exclude_min=shape.gt is not None, allow_nan=False)
         case shapes.Metadata():
             return values(shape.type)
     plain = {

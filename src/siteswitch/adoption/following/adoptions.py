@@ -105,6 +105,7 @@ async def _follow(site: Site, own: Tables, theirs: Tables) -> None:
     await follow_releases(own, theirs)
     if await own.installed():
         await own.set_patterns(wanted.patterns)
+        await keep_sequences(site, own, wanted)
         for name in sorted(wanted.protected):
             await adopt_again(site, own, name, wanted)
         if not await own.adopted() and not await theirs.installed():
@@ -146,6 +147,18 @@ def fits(site: Site, name: str, layout: Layout, wanted: Layout) -> bool:
     return name in layout.tables and not problems
 
 
+async def keep_sequences(site: Site, own: Tables, wanted: Layout) -> None:
+    """One that no column owns may have been adopted after every table. A site that missed that would repeat numbers."""
+    layout = await own.layout()
+    if wanted.kept_sequences - layout.kept_sequences:
+        layouts = {site.name: layout, site.peer_name: wanted}
+        fitting = (name for name in wanted.kept_sequences if not any(sequence_obstacles([name], layouts)))
+        await own.keep_sequences(
+            {name: layout.sequences[name].oid for name in fitting}, site.config.parity_of(site.name)
+        )
+        await take_numbers(site)
+
+
 async def adopt_again(site: Site, own: Tables, name: str, wanted: Layout) -> None:
     kind = TABLE + name
     if (mine := (await own.adopted()).get(kind)) and mine.enforced and mine.whole:
@@ -155,8 +168,9 @@ async def adopt_again(site: Site, own: Tables, name: str, wanted: Layout) -> Non
     if not (wanted.adopted[kind].is_complete and name not in wanted.changed and fits(site, name, layout, wanted)):
         return
     parity = site.config.parity_of(site.name)
-    if kept := wanted.kept_sequences:  # Any table's rows may hold their numbers, so no copy is whole without them.
-        await own.keep_sequences({one: layout.sequences[one].oid for one in kept}, parity)
+    await keep_sequences(
+        site, own, wanted
+    )  # Any table's rows may hold their numbers, so no copy is whole without them.
     if await own.call("take_if_empty", str(layout.tables[name].oid), kind, parity, timeout_s=3600):
         await own.fill(kind)
         await take_numbers(site)

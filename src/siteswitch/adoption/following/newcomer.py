@@ -42,6 +42,8 @@ async def take_adoptions(site: Site, own: Tables) -> None:
         if kinds:
             await own.install()
             await own.set_patterns(wanted.patterns)
+        if await own.installed():
+            await adoptions.keep_sequences(site, own, wanted)
         for kind in kinds:
             if kind.startswith(TABLE):
                 log.info("filling %s", table_of(kind))
