@@ -149,8 +149,8 @@ def fits(site: Site, name: str, layout: Layout, wanted: Layout) -> bool:
 
 async def keep_sequences(site: Site, own: Tables, wanted: Layout) -> None:
     """One that no column owns may have been adopted after every table. A site that missed that would repeat numbers."""
-    layout = await own.layout()
-    if wanted.kept_sequences - layout.kept_sequences:
+    if wanted.kept_sequences:
+        layout = await own.layout()
         layouts = {site.name: layout, site.peer_name: wanted}
         fitting = (name for name in wanted.kept_sequences if not any(sequence_obstacles([name], layouts)))
         await own.keep_sequences(
