@@ -75,3 +75,8 @@ In the same run a conditional put with an idempotency key took 96 ms, and an unc
 - Django has the whole file before its storage sees it, and the S3 gateway joins parts at their completion. Those bodies, and a page's HTML, begin to cross only with the put.
 - Each process finds a stall for itself, so with many processes many puts are first.
 - A repair's replays are not forwarded. Their data stays at the old site until both have verified them.
+
+## The window's memory
+
+A lane's window first had the copier's ceiling of 64 MiB. The test of a 1 GiB upload in 256 MiB of memory passed with that once, and then failed at 293 MiB. The uploads before it in the same process leave a heap that hides some of the growth.
+In a fresh web process, one upload of 600 MiB raised the peak by 316 MiB. With a ceiling of 16 MiB it raised it by 106, and took as long: 12.4 s against 12.7. Each figure is one run on a busy machine.

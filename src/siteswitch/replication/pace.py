@@ -5,6 +5,7 @@ if that is more. So it at least doubles each round trip while it is the limit, a
 one round trip, of work queued.
 """
 
+import math
 from collections import deque
 from collections.abc import Awaitable
 from typing import TypeVar
@@ -20,9 +21,11 @@ _LONGEST_ROUND_TRIP_S = 4.0
 
 
 class Pace(Window):
-    def __init__(self, first_bytes: int = _FIRST_BYTES, queued_s: float = _QUEUED_S) -> None:
+    def __init__(
+        self, first_bytes: int = _FIRST_BYTES, queued_s: float = _QUEUED_S, most_bytes: float = math.inf
+    ) -> None:
         super().__init__(first_bytes)
-        self._first_bytes, self._queued_s = first_bytes, queued_s
+        self._first_bytes, self._queued_s, self._most_bytes = first_bytes, queued_s, most_bytes
         self._lately: deque[tuple[float, int]] = deque()
         self._lately_bytes = self._reading = 0
         self._round_trip_s = 0.0
@@ -52,4 +55,4 @@ class Pace(Window):
         while self._lately[0][0] < now - self._queued_s:
             self._lately_bytes -= self._lately.popleft()[1]
         two_round_trips = 2 * self._round_trip_s * self._lately_bytes / self._queued_s
-        self.limit = min(max(self._first_bytes + self._lately_bytes, two_round_trips), _MOST_BYTES)
+        self.limit = min(max(self._first_bytes + self._lately_bytes, two_round_trips), self._most_bytes, _MOST_BYTES)

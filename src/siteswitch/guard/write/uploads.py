@@ -38,6 +38,8 @@ LATE_S = 1.5
 _PROMPT_S = 1.0
 _FIRST_BYTES, _QUEUED_S = 1 << 20, 0.4
 """A lane has so much in flight, and what it carries in that time. So a full link makes puts wait, and no piece late."""
+_MOST_BYTES = 16 << 20
+"""Each byte in flight is held several times over, in the application's process. This fills 1,600 Mbit/s at 80 ms."""
 _SENDING_S = 5.0
 """A put waits for its pieces to leave for this long, and for their time at the slowest rate."""
 _CALL_S, _TRIAL_S = 600.0, 10.0
@@ -54,7 +56,7 @@ _TRAILED = Counter(
 class _Lane:
     def __init__(self, site: Site, cell: int, store: Copied) -> None:
         self._site, self.cell, self.store = site, cell, store
-        self.window, self.changed = Pace(_FIRST_BYTES, _QUEUED_S), Signal()
+        self.window, self.changed = Pace(_FIRST_BYTES, _QUEUED_S, _MOST_BYTES), Signal()
         self.trails, self.wanted_at = False, -math.inf
         self._has_failed, self._rest_s = False, _FIRST_REST_S
 
