@@ -2,6 +2,18 @@
 
 [The manual](../docs/failures.md) has the table and the method. This page has what the first runs showed, and what each change gained.
 
+## The misses
+
+These explain the bold figures of that table.
+
+- **A primary.** Detection takes 0.7 s and promotion 0.15 s. The shard then waits some five round trips, until the writes that were in flight are settled and every reader knows. The two longer runs were not traced.
+- **The scribe.** After up to 0.7 s of detection, the election and the next write take four round trips. Quicker detection would replace a scribe for a short pause.
+- **A slow web process or relay** renews its lease between stops, so each delete can wait for one stop.
+- **A frozen web process** keeps the requests that it has in hand, since its kernel still answers the balancer. Give clients a timeout. Those of a dead machine fail after 3 s.
+- **A slow web process** needs a second to know it, and the balancer two checks more. The run of 2.1 s was not traced.
+- **The other cell's** 0.6 s was a gap between deletes, which are sparse. Its page writes never paused for over 0.2 s.
+- **A switch** aborts if the old site's scribe is replaced meanwhile. Run it again.
+
 ## A primary's takeover took 3 s
 
 Single runs had given 1.9 s. At 80 writes a second and a load average of 70, a killed primary gave 3.2 s and a frozen one 3.0 s, and a log line at each step showed where they went.

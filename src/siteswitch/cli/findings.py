@@ -21,7 +21,11 @@ _version = click.option("--version", metavar="V", help="Which one, if the key ha
 @click.command(
     epilog=examples("report | less", "report --format csv > report.csv", "report --state open --search Main")
 )
-@click.option("--operation", metavar="ID", help="[default: the latest failover or audit]")
+@click.option(
+    "--operation",
+    metavar="ID",
+    help="`damage` lists what the auditors found by themselves. [default: the latest failover or audit]",
+)
 @click.option("--format", "format_", type=click.Choice(["table", "jsonl", "csv"]), default="table")
 @click.option("--finding", type=click.Choice(get_args(FindingName)), help="Only lines with this finding.")
 @click.option("--state", type=click.Choice(get_args(FindingState)), help="Only lines in this state.")
@@ -30,6 +34,7 @@ _version = click.option("--version", metavar="V", help="Which one, if the key ha
 def report(session: Session, operation: str | None, format_: str, **filters: str | None) -> None:
     """List every finding of a failover or an audit, totals first.
 
+    --search and --state given_up also find the older writes behind a key's line.
     With jsonl and csv the totals go to standard error. With --json, only the totals are printed.
     An incomplete report gives exit code 5.
     """
@@ -121,5 +126,8 @@ def show(session: Session, diff: bool | None, **conflict: Any) -> None:
 @why_option
 @with_session
 def resolve(session: Session, **order: Any) -> None:
-    """Keep what is current, or put the stranded write in its place."""
+    """Keep what is current, or put the stranded write in its place.
+
+    It settles all of the key's conflicts, unless --version names one.
+    """
     give(session, "resolve", order)

@@ -27,14 +27,16 @@ _max_pause = click.option(
     type=_SECONDS,
     default=60,
     metavar="S",
-    help="Abort rather than refuse writes for longer. Any switch aborts at 60. [default: 60]",
+    help="Abort rather than refuse or hold back writes for longer. It must exceed 4.5 round trips. Any switch aborts "
+    "at 60, or at 45 if it has not handed over, to leave time to go back. [default: 60]",
 )
 _drain_timeout = click.option(
     "--drain-timeout-s",
     type=_SECONDS,
     default=300,
     metavar="S",
-    help="How long SITE may take to catch up first. [default: 300]",
+    help="How long SITE may take to catch up first. The switch waits for a pause of under a second, and accepts "
+    "longer ones as this time runs out. [default: 300]",
 )
 _accept_untried = click.option(
     "--accept-untried",
@@ -132,7 +134,8 @@ def abort(session: Session, **order: Any) -> None:
     "--confirm-down",
     multiple=True,
     metavar="PLACE",
-    help="Your word that PLACE is stopped. Needed only when too few places answer.",
+    help="Your word that PLACE is stopped. Needed only when too few places answer. If SITE already writes, it goes on "
+    "without PLACE.",
 )
 @click.option(
     "--accept-missed-deletes",
@@ -177,7 +180,8 @@ def failover(session: Session, **order: Any) -> None:
     type=click.IntRange(0, MAX_LOSS),
     default=0,
     metavar="N",
-    help="Decline if more writes that may have been acknowledged would be lost. [default: 0]",
+    help="Decline if more writes that may have been acknowledged would be lost. Carried puts, deletes and "
+    "transactions are not lost. [default: 0]",
 )
 @click.option("--accept-unprotected", is_flag=True, help="Consent to leaving today's unprotected tables behind.")
 @dry_run_option
@@ -207,7 +211,13 @@ def rejoin(session: Session, **order: Any) -> None:
 
 
 @click.command(epilog=examples("reconcile", "reconcile --give-up-on east --dry-run"))
-@click.option("--give-up-on", metavar="SITE", shell_complete=complete_site, help="Declare its stranded data gone.")
+@click.option(
+    "--give-up-on",
+    metavar="SITE",
+    shell_complete=complete_site,
+    help="Declare the writes that only SITE had gone for good, once the stores are verified. If SITE is fenced or "
+    "wholly silent, nothing more is kept for it either.",
+)
 @dry_run_option
 @why_option
 @with_session
@@ -240,7 +250,7 @@ def upgrade(session: Session, finish: bool, **order: Any) -> None:
     "--keys-per-s",
     type=click.FloatRange(0, min_open=True),
     metavar="N",
-    help="Read at most this many keys a second from each store.",
+    help="Read at most this many keys a second from each store, and up to a third as many bodies. [default: 20000]",
 )
 @why_option
 @with_session
