@@ -250,7 +250,8 @@ def upgrade(session: Session, finish: bool, **order: Any) -> None:
     "--keys-per-s",
     type=click.FloatRange(0, min_open=True),
     metavar="N",
-    help="Read at most this many keys a second from each store, and up to a third as many bodies. [default: 20000]",
+    help="Read at most this many keys a second from each store. An audit makes several passes, so overall it checks "
+    "up to a third as many. [default: 20000]",
 )
 @why_option
 @with_session
