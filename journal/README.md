@@ -2,7 +2,7 @@
 
 Each page records one problem: how we knew of it, the options and their numbers, what we chose, and what we got wrong.
 Pages speak of the code as it was then, and the [manual](../README.md#manual) of how it is now. The
-[glossary](../docs/concepts.md#glossary) has the terms. The folders hold the scripts and patches behind the figures.
+[glossary](../docs/concepts.md#glossary) and [the internals](../docs/development/internals.md#terms) have the terms. The folders hold the scripts and patches behind the figures.
 
 To see why the system has its shape, read the first four. [bugs/](bugs/README.md) has one page for each bug that the checks since 0.4.0 found: who found it,
 how it showed, its cause, the fix, its cost and its test. Those checks numbered theirs K1 to K245, the console's C1 to C12, and failed runs L1 to L6.
@@ -120,6 +120,8 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [refused-reads](refused-reads.md) | Why a busy or frozen web process answered 503, and which reads it refuses now |
 | [web-server](web-server.md), [markdown](markdown.md) | Lorewiki's server, cache client and renderer |
 | [newcomer](newcomer.md) | What four tries from a fresh clone tripped on |
+| [short-manual](short-manual.md) | The manual is written from its readers' tasks, and leaves to an error what that error says. |
+| [changes-by-release](changes-by-release.md) | The full lists of changes and fixes, which the changelog sums up |
 | [rereading](rereading.md) | A limit on findings passed for all of them, and what else a last reading found |
 | [balancer](balancer.md) | A client that has written reads at the writer. |
 | [file-changes-as-notes](file-changes-as-notes.md) | A file's delete travels in its transaction. |

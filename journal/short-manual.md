@@ -71,4 +71,7 @@ for one failing machine are in [failing-nodes](failing-nodes.md#the-misses).
 
 - The runbook's steps for a rebuilt site ended in an `audit` that needs attention whenever tables are adopted. The
   missing steps were in a table on another page.
+- An independent reading of old against new found that shortening had made three sentences untrue, and had dropped one promise: that nothing is given up
+  without an operator's word. It also found two old sentences that promised too much, since they hold only for a failover whose report is complete.
+- Following the runbook on a lab showed that `status` gives the wrong advice after a power cut everywhere if one place stays down.
 - The changelog said of 0.6.0 and 0.6.1 that later upgrades need not stop the site, which was untrue of both.
