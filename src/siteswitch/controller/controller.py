@@ -402,7 +402,9 @@ class Controller:
         return await self._survey.check()
 
     async def _guards(self, call: Guards) -> tuple[list[Problem], list[Process]]:
-        guards, vanished = await self._roll.guards(roll_call=call.roll_call, patience_s=call.patience_s)
+        guards, vanished = await self._roll.guards(
+            roll_call=call.roll_call, patience_s=call.patience_s, check=call.check
+        )
         problems = [*readiness.of_guards(self.site, guards, vanished), *self._survey.of_processes(guards)]
         problems += readiness.of_machines(guards)
         return problems, guards if call.listed else []

@@ -37,7 +37,9 @@ class Roll:
         """A guard that was running when this controller last ran. None once any has checked in."""
         self._started_at = clock.now()
         self._entries: dict[str, _Entry] = {}
-        self._roll_call = 0
+        self._roll_call = self._everyone_called = 0
+        self._called_again: dict[str, int] = {}
+        self._check = ""
         self._called, self._answered = Signal(), Signal()
 
     async def remember(self) -> None:
@@ -51,7 +53,7 @@ class Roll:
             self._stored = name
 
     async def check_in(self, call: CheckIn) -> int:
-        """Returns the number of the latest roll call."""
+        """Returns the number of the latest roll call that was for this guard."""
         name, now, self._inherited = call.guard.name, clock.now(), None
         if name not in self._entries:  # Those that fell silent matter only while nobody has taken their place.
             self._entries = {n: entry for n, entry in self._entries.items() if now - entry.heard_at < _SILENT_S}
@@ -59,30 +61,46 @@ class Roll:
         if call.leaving:
             self._entries = {n: e for n, e in self._entries.items() if n != name and now - e.heard_at < _SILENT_S}
         self._answered.notify()
-        await self._called.until(lambda: call.leaving or call.trying or call.answered != self._roll_call, CHECK_IN_S)
-        return self._roll_call
+        await self._called.until(lambda: call.leaving or call.trying or call.answered != self._due(name), CHECK_IN_S)
+        return self._due(name)
+
+    def _due(self, guard: str) -> int:
+        return self._called_again.get(guard, self._everyone_called)
+
+    def _call(self, check: str) -> None:
+        """A check that tries again calls only the guards that have failed it, or all would have to be well at once."""
+        self._roll_call += 1
+        if check and check == self._check:
+            failed = (name for name, entry in self._entries.items() if entry.process.problems and not entry.trying)
+            self._called_again |= dict.fromkeys(failed, self._roll_call)
+        else:
+            self._everyone_called, self._called_again, self._check = self._roll_call, {}, check
+        self._called.notify()
 
     def ways_in(self, *, answered: bool) -> WaysIn:
         heard = (entry for entry in self._entries.values() if clock.now() - entry.heard_at < _SILENT_S)
-        return joined(entry.process.ways_in for entry in heard if not answered or entry.answered >= self._roll_call)
+        guards = (entry.process for entry in heard if not answered or entry.answered >= self._due(entry.process.name))
+        return joined(guard.ways_in for guard in guards)
 
-    async def guards(self, *, roll_call: bool, patience_s: float) -> tuple[list[Process], list[str]]:
+    async def guards(self, *, roll_call: bool, patience_s: float, check: str = "") -> tuple[list[Process], list[str]]:
         """Those that are running, and the names of those that have fallen silent."""
 
         def heard() -> list[_Entry]:
             return [entry for entry in self._entries.values() if clock.now() - entry.heard_at < _SILENT_S]
 
-        number = -1
+        def has_answered(entry: _Entry) -> bool:
+            return not roll_call or entry.answered >= again.get(entry.process.name, number)
+
         if roll_call:
-            number = self._roll_call = self._roll_call + 1
-            self._called.notify()
-            await self._answered.until(lambda: all(entry.answered >= number for entry in heard()), _ROLL_CALL_S)
+            self._call(check)
+        number, again = self._everyone_called, dict(self._called_again)
+        await self._answered.until(lambda: all(map(has_answered, heard())), _ROLL_CALL_S)
         if patience_s:
             await self._answered.until(lambda: not any(entry.trying for entry in heard()), patience_s)
         running = {
             entry.process.name: _unchecked(entry.process) if patience_s and entry.trying else entry.process
             for entry in heard()
-            if entry.answered >= number
+            if has_answered(entry)
         }
         inherited = self._inherited if self._inherited and clock.now() - self._started_at > _SILENT_S else []
         return list(running.values()), inherited + [name for name in self._entries if name not in running]

@@ -5,6 +5,8 @@ A switch whose new site then takes no writes goes back (`way_back.py`). A failov
 
 import asyncio
 import contextlib
+import logging
+from collections import Counter
 from collections.abc import Awaitable
 
 from msgspec.structs import replace
@@ -13,13 +15,13 @@ from siteswitch.auditor.probes import LONGEST_S
 from siteswitch.network.calls import Unreachable
 from siteswitch.operations.moves import OPEN_S
 from siteswitch.operations.run import Ended, Run
-from siteswitch.operations.status.survey import Survey
+from siteswitch.operations.status.survey import Check, Survey
 from siteswitch.operations.way_back import stuck
 from siteswitch.protocol import operations, readiness, ways_in
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.journal import State
 from siteswitch.protocol.messages.moves import Inquire
-from siteswitch.protocol.messages.readiness import AskWaysIn, Probed
+from siteswitch.protocol.messages.readiness import AskWaysIn
 from siteswitch.protocol.moves import FIRST_WRITE_S, SETTLING_S
 from siteswitch.protocol.operations import TRY
 from siteswitch.protocol.readiness import Verdict
@@ -31,6 +33,7 @@ from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.stores.cell import Cell
 
+log = logging.getLogger(__name__)
 _AGAIN_S = 0.25
 _ASK_S = 2.0
 _WANDERING_S = 30.0
@@ -45,10 +48,12 @@ async def before_switch(run: Run, order: operations.Switch | operations.Rehearse
         raise Ended("refused", why, f"Run `rejoin --site {site.name}` first.")
     writer = site.tasks.spawn(site.network.call(state.scribe, Inquire(""), 2.0))
     writers = site.tasks.spawn(_writers_ways_in(run, order))
-    passed: dict[str, Probed] = {}
+    check = Check(f"{run.operation.id} {began}")
 
     async def try_site() -> Verdict:
-        verdict = await survey.try_site(site.name, passed)
+        verdict = await survey.try_site(site.name, check)
+        slowest = dict(Counter(check.took_s).most_common(3))
+        log.info("tried %s; slowest so far: %s. %s", site.name, slowest, readiness.summary(verdict.problems))
         if not verdict.ready or (theirs := await writers) == WaysIn():
             return verdict
         own = await site.network.call(run.operation.controller, AskWaysIn(answered=True), _ASK_S)
@@ -161,10 +166,10 @@ async def _first_writes(
     site: Site, survey: Survey, move: str, patience_s: float, *, ask_guards: bool = False
 ) -> list[Problem]:
     """Why some cell of the writer has not taken a write of each kind in that time. Nothing, after a later move."""
-    writer, passed = site.journal.state.writer, dict[str, Probed]()
+    writer, check = site.journal.state.writer, Check()
 
     async def failures() -> list[Problem]:
-        found = (await survey.ask(writer, "write", passed)).problems
+        found = (await survey.ask(writer, "write", check)).problems
         return found or (await survey.failing_guards(writer) if ask_guards and writer == site.name else [])
 
     problems = [readiness.unchecked(writer, f"no write has ended in {patience_s:.0f} s")]

@@ -6,9 +6,10 @@ each site about the guards there. It keeps asking, so that `status` waits for no
 
 import asyncio
 import contextlib
-from collections.abc import Iterator
+from collections.abc import Awaitable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
+from typing import TypeVar
 
 from siteswitch.auditor.probes import LONGEST_S, Prober
 from siteswitch.config import ConfigError
@@ -21,6 +22,7 @@ from siteswitch.protocol.journal import State, Store
 from siteswitch.protocol.messages.readiness import Depth, Guards, Probe, Probed, Process
 from siteswitch.protocol.readiness import Verdict
 from siteswitch.protocol.versions import Version
+from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.latest import Latest
 from siteswitch.runtime.retry import repeat
@@ -31,6 +33,7 @@ from siteswitch.site.introspection import ANSWER_S, describe
 from siteswitch.site.layouts import has_adopted, table_divergences
 from siteswitch.site.trials import Part, parts_of
 
+T = TypeVar("T")
 _NODES_S = 1.0
 _STORES_S = 0.5
 _BRIEF_S = 0.3
@@ -46,6 +49,24 @@ class Answers:
     guards: list[Process] = field(default_factory=list)
     marks: dict[int, dict[Store, Version]] = field(default_factory=dict)
     """By cell."""
+
+
+@dataclass
+class Check:
+    """Several tries at one site. What has passed is not tried again, or every cell would have to be well at once."""
+
+    name: str = ""
+    """Without one, every guard is tried each time."""
+    passed: dict[str, Probed] = field(default_factory=dict)
+    took_s: dict[str, float] = field(default_factory=dict)
+    """How long the guards, and each prober, were waited for in all."""
+
+    async def timed(self, who: str, work: Awaitable[T]) -> T:
+        began = clock.now()
+        try:
+            return await work
+        finally:
+            self.took_s[who] = round(self.took_s.get(who, 0) + clock.now() - began, 2)
 
 
 class Survey:
@@ -110,20 +131,16 @@ class Survey:
                 problems.append(Problem("adopt.tables", why, fix, "blocker"))
         return [found for found in problems if found.severity == "blocker" or found.where == f"{of} guards"]
 
-    async def try_site(self, of: str, passed: dict[str, Probed] | None = None) -> Verdict:
+    async def try_site(self, of: str, check: Check | None = None) -> Verdict:
         """From a write of each kind that is tried now, on new connections and by each guard. The only earlier
-        finding that it believes is that a node is silent.
-
-        A check that tries again gives the same `passed` each time. The stores that have passed it are kept there and
-        not tried again, or every cell would have to be well at one moment.
-        """
+        finding that it believes is that a node is silent, and what has passed the same `check`."""
         leaving = self._site.config.peer_of(of)
         silent = self.silent()
         nodes = together(
             self._nodes[node].get(0, _BRIEF_S, ANSWER_S + 1) if node in silent else self._nodes[node].fresh()
             for node in self._roles(of)
         )
-        _, answers, tables = await asyncio.gather(nodes, self.ask(of, "switch", passed), self._tables(leaving))
+        _, answers, tables = await asyncio.gather(nodes, self.ask(of, "switch", check), self._tables(leaving))
         answers.problems = _without_flaws(answers.problems, tables)
         return self._judge(of, answers)
 
@@ -208,12 +225,14 @@ class Survey:
         config = self._site.config
         return self._able([*in_turn(config, of, turn), *config.places[of].controllers])
 
-    async def ask(self, of: str, depth: Depth, passed: dict[str, Probed] | None = None) -> Answers:
+    async def ask(self, of: str, depth: Depth, check: Check | None = None) -> Answers:
         await together(self._nodes[node].get(LONGEST_S, 0, _FIRST_S) for node in self._roles(of))
         parts = [part for part in self._parts[of] if depth != "write" or part.store == "rows"]
-        passed = {} if passed is None else passed
+        passed = (check := check or Check()).passed
         untried = [part for part in parts if part.name not in passed]
-        probed, (problems, guards) = await asyncio.gather(self._probe(of, untried, depth), self._guards(of, depth))
+        probed, (problems, guards) = await asyncio.gather(
+            self._probe(of, untried, depth, check), check.timed("guards", self._guards(of, depth, check.name))
+        )
         probed |= passed
         passed |= {name: each for name, each in probed.items() if readiness.verdict(each.problems, writer=False).ready}
         answers = Answers([found for each in probed.values() for found in each.problems], {}, guards)
@@ -229,7 +248,7 @@ class Survey:
         answers.problems += [found for found in problems if found.where not in failed]
         return answers
 
-    async def _probe(self, of: str, parts: list[Part], depth: Depth) -> dict[str, Probed]:
+    async def _probe(self, of: str, parts: list[Part], depth: Depth, check: Check) -> dict[str, Probed]:
         """A part whose prober does not answer goes to the next."""
         site, failed, probed = self._site, set[str](), dict[str, Probed]()
 
@@ -238,7 +257,7 @@ class Survey:
             timeout_s = ANSWER_S if depth == "routine" else 2 * LONGEST_S + ANSWER_S
             try:
                 if prober:
-                    probed.update(await site.network.call(prober, call, timeout_s))
+                    probed.update(await check.timed(prober, site.network.call(prober, call, timeout_s)))
                 elif depth == "check":
                     probed.update(await Prober(site, self._name or "check", of).handle(call))
             except Unreachable:
@@ -254,10 +273,12 @@ class Survey:
             parts = [part for left in await together(ask(*share) for share in shares.items()) for part in left]
         return probed
 
-    async def _guards(self, of: str, depth: Depth, *, patient: bool = True) -> tuple[list[Problem], list[Process]]:
+    async def _guards(
+        self, of: str, depth: Depth, check: str = "", *, patient: bool = True
+    ) -> tuple[list[Problem], list[Process]]:
         """With no controller there, nothing is known of them. That the controllers are silent is a problem already."""
         roll_call = depth in ("switch", "check")
-        call = Guards(roll_call, listed=depth == "check", patience_s=LONGEST_S if roll_call and patient else 0)
+        call = Guards(roll_call, depth == "check", LONGEST_S if roll_call and patient else 0, check)
         controllers = sorted(self._site.config.places[of].controllers, key=self._name.__ne__)
         problems = []
         for controller in self._able(controllers) if depth != "write" else ():

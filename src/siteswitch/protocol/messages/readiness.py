@@ -62,6 +62,8 @@ class Guards(Call[tuple[list[Problem], list[Process]]]):
     """Otherwise the reply has only their problems."""
     patience_s: float = 0
     """How long to wait for the guards that have answered the roll call and are still trying."""
+    check: str = ""
+    """If it is that of the last roll call, the guards that passed that one are not called again."""
 
 
 class AskWaysIn(Call[WaysIn]):
