@@ -88,7 +88,9 @@ async def script(world, clients, faults, operator):
         await asyncio.sleep(1 + dice.random())
         gap = max(b[0] - a[0] for a, b in itertools.pairwise(acknowledged) if b[0] > began)
         copies = Counter(label for at, _, caller, label in calls if at > began and "auditor" in caller)
-        print(f"{switch.outcome}: gap {gap:.2f}; {steps(switch)}; copies of content {copies['content.put']}", flush=True)
+        print(
+            f"{switch.outcome}: gap {gap:.2f}; {steps(switch)}; copies of content {copies['content.put']}", flush=True
+        )
     if MOVE == "failover":
         with faults.lagging("content", 60), faults.lagging("blobs", 60):
             await asyncio.sleep(3)
@@ -99,7 +101,9 @@ async def script(world, clients, faults, operator):
                 failover = await operator.order(Failover("west", no_repair=True))
                 await asyncio.sleep(1)
         firsts = {cell: at - began for at, cell, name in reversed(acknowledged) if name.startswith("west")}
-        print(f"puts: median {statistics.median(firsts.values()):.2f}, last {max(firsts.values()):.2f};", steps(failover))
+        print(
+            f"puts: median {statistics.median(firsts.values()):.2f}, last {max(firsts.values()):.2f};", steps(failover)
+        )
         for start, end, caller, label in sorted(calls):
             if caller in CALLS and began < start < began + statistics.median(firsts.values()):
                 print(f"{start - began:.3f} {end - began:.3f} {label}")

@@ -4,6 +4,7 @@ import asyncio
 import copy
 import itertools
 import random
+from collections import Counter
 from functools import partial
 
 import pytest
@@ -12,7 +13,7 @@ from siteswitch.protocol.messages.recovery import Share
 from siteswitch.protocol.operations import Switch
 from siteswitch.recovery.drain import Drain
 from siteswitch.stores.base import NodeSilent, StoreError
-from siteswitch_lab.simulation.layout import Layout
+from siteswitch_lab.simulation.layout import ALL, Layout
 from siteswitch_lab.simulation.run import run_script
 
 CELLS = Layout(shards=8, auditors=8)
@@ -214,3 +215,61 @@ async def fail_trials_by_turns(world, clients, faults, operator):
 
 def test_a_check_does_not_try_again_the_stores_that_have_passed_it():
     assert run_script(fail_trials_by_turns, CELLS, 0).offences == []
+
+
+async def fail_guards_by_turns(lasting, world, clients, faults, operator):
+    """Each guard fails every other trial, and the first may fail them all."""
+    trials = Counter()
+
+    async def by_turns(called):
+        if called == "blobs.try_write" and (name := world.loop.current.name).startswith("west-web"):
+            trials[name] += 1
+            if (name == "west-web-0" and lasting) or trials[name] % 3 == (1 if name == "west-web-0" else 0):
+                raise StoreError("no answer")
+
+    await asyncio.sleep(3)
+    world.storage.weather.hold = by_turns
+    switch = await operator.order(Switch("west", dry_run=True))
+    assert switch.outcome == ("refused" if lasting else "done"), switch.reason
+    assert trials["west-web-1"] == 2  # Before the call is sent, and before its answer is taken.
+    if not lasting:
+        await operator.order(Switch("west", dry_run=True))
+        assert trials["west-web-1"] > 2
+    world.storage.weather.hold = None
+
+
+@pytest.mark.parametrize("lasting", [False, True])
+def test_a_check_calls_again_only_the_guards_that_have_failed_it(lasting):
+    assert run_script(partial(fail_guards_by_turns, lasting), Layout(web_processes=2), 0).offences == []
+
+
+async def switch_past_late_content(one_in, late_s, world, clients, faults, operator):
+    east, numbers, copies = world.storage.sites["east"].content, itertools.count(), Counter()
+
+    def pass_on(*write, at_once=east.on_write):
+        world.loop.after(0 if next(numbers) % one_in else late_s, world.loop.outside, at_once, *write)
+
+    async def count(auditor):
+        copies[auditor] += 0.5
+
+    async def edit():
+        for number in itertools.count():
+            attempts.append(asyncio.create_task(clients.write(clients.new_put(("page", f"n{number}")), "east")))
+            await asyncio.sleep(0.005)
+
+    attempts, east.on_write, editing = [], pass_on, asyncio.create_task(edit())
+    await asyncio.sleep(1)
+    at_west_auditors(world, "content.put", count)
+    began, switch = len(attempts), await operator.order(Switch("west"))
+    editing.cancel()
+    await asyncio.wait(attempts)
+    west = world.storage.sites["west"]
+    assert switch.outcome == "done", switch.reason
+    assert all(west.is_whole(west.shard(key).head(key)) for key, _ in east.objects if west.shard(key).head(key))
+    assert switch.write_pause_seconds < 0.35
+    assert 0 < copies.total() < (len(attempts) - began) / 2
+
+
+@pytest.mark.parametrize(("one_in", "late_s"), [(10, 0.9), (1, 0.4)])
+def test_a_switch_takes_late_writes_from_the_journal_but_not_a_whole_late_stream(one_in, late_s):
+    assert run_script(partial(switch_past_late_content, one_in, late_s), Layout(carry_bytes=ALL), 0).offences == []

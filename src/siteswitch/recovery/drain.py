@@ -27,6 +27,7 @@ from siteswitch.protocol.trust import Silent, Trust
 from siteswitch.protocol.versions import Version
 from siteswitch.replication.applier import Applier
 from siteswitch.replication.backlog import Backlogs
+from siteswitch.replication.hedging import Hedges
 from siteswitch.replication.one_life import Restarted
 from siteswitch.replication.trust import watch
 from siteswitch.runtime import clock
@@ -94,7 +95,9 @@ class DrainApplier(Applier):
 
     def __init__(self, site: Site, cell: Cell, life: str, marks: Mapping[Lane, Version], tasks: Tasks) -> None:
         super().__init__(site, cell, life, marks)
-        self.backlogs, self.verified = Backlogs(site, tasks, _POLL_S, self._note_failure), Amount()
+        stores: list[Copied] = ["rows", *cell.bodies]
+        self.hedges = {store: Hedges() for store in stores}
+        self.backlogs, self.verified = Backlogs(site, tasks, _POLL_S, self._note_failure, self.hedges), Amount()
         self._tasks, self._probes = tasks, dict[BodyStore, asyncio.Task[None]]()
         self.fell_silent: set[BodyStore] = set()
         self.refused = False
@@ -209,6 +212,8 @@ class Drain:
         """Waits until every write that was known to be committed at this entry is here, and notes any doubt of that."""
         while not (applier := self._applier):
             await self._changed.until(lambda: self._applier, math.inf)
+        for hedges in applier.hedges.values():
+            hedges.is_fenced = final
         while not await applier.changed.until(lambda: applier.has_reached(version), math.inf):
             pass
         if final:

@@ -162,7 +162,7 @@ class Approaching:
             self._check()
         self._move.progress.waiting_for = ""
         seconds, after, left = clock.now() - started, drain.verified, drain.left
-        log.info("drained a round in %.3f s; slowest batch by store: %s", seconds, drain.slowest_s)
+        log.info("drained a round in %.3f s; %s", seconds, drain.describe())
         keys, size = after.keys - before.keys, after.bytes - before.bytes
         return Round(seconds, keys, size, left.keys, left.bytes, prepared.queue_s if prepared else 0), bool(prepared)
 

@@ -41,6 +41,8 @@ class SiteDrain:
         self._asked, self._answered = Signal(), Signal()
         self.doubt = ""
         """Why the final entry cannot be reached."""
+        self._last_cell = 0
+        """The one that was last to reach a version."""
 
     async def reach(self, version: Version, timeout_s: float, *, final: bool = False) -> bool:
         """Wait until every write that was known to be committed at this entry is here.
@@ -68,11 +70,10 @@ class SiteDrain:
     def laggards(self) -> str:
         return " and ".join(sorted({store for answer in self._answers.values() for store in answer.waiting_for}))
 
-    @property
-    def slowest_s(self) -> dict[str, float]:
-        """Each store's slowest batch on the way to the last version."""
+    def describe(self) -> str:
+        """What the way to the last version waited for."""
         times = [time for answer in self._answers.values() for time in answer.slowest_s.items()]
-        return dict(sorted(times))
+        return f"cell {self._last_cell} was last; slowest batch by store: {dict(sorted(times))}"
 
     @property
     def failed_caches(self) -> set[str]:
@@ -89,6 +90,7 @@ class SiteDrain:
                 await asyncio.sleep(_AGAIN_S)
             if call != self._call(share):
                 continue
+            self._last_cell = share.cell if share in self._unfinished else self._last_cell
             (self._unfinished.discard if answer.done else self._unfinished.add)(share)
             self.doubt = self.doubt or (answer.doubt if call.final else "")
             self._answered.notify()
