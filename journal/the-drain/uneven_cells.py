@@ -4,7 +4,7 @@
 
 Each cell takes 50 writes a second, all carried. A call to a database takes 15 ms on average, and one to a body store
 30. The last cell's take five times as long. One body in thirty of the content comes up to 2 s late by its store's own
-replication. These are guesses at the machines of the full size. With CALLS, it lists that auditor's calls in a failover.
+replication. These are guesses at the machines of the full size. CALLS names an auditor whose calls a failover lists.
 """
 
 import asyncio

@@ -243,6 +243,29 @@ def test_a_check_calls_again_only_the_guards_that_have_failed_it(lasting):
     assert run_script(partial(fail_guards_by_turns, lasting), Layout(web_processes=2), 0).offences == []
 
 
+async def start_a_guard_during_the_check(world, clients, faults, operator):
+    async def fail(called):
+        name = world.loop.current.name
+        if (name, called) == ("west-web-0", "blobs.try_write") and "west-web-1" not in started:
+            started.append("west-web-1")
+            world.loop.after(0.1, world.loop.outside, world.start, "west-web-1")
+            raise StoreError("no answer")
+        if (name, called) == ("west-web-1", "blobs.try_write"):
+            raise StoreError("its password is wrong")
+
+    started = []
+    world.kill("west-web-1")
+    await asyncio.sleep(8)
+    world.storage.weather.hold = fail
+    switch = await operator.order(Switch("west", dry_run=True))
+    assert switch.outcome == "refused" and "its password is wrong" in switch.reason, switch.reason
+    world.storage.weather.hold = None
+
+
+def test_a_guard_that_starts_between_two_tries_of_a_check_is_called():
+    assert run_script(start_a_guard_during_the_check, Layout(web_processes=2), 0).offences == []
+
+
 async def switch_past_late_content(one_in, late_s, world, clients, faults, operator):
     east, numbers, copies = world.storage.sites["east"].content, itertools.count(), Counter()
 

@@ -22,6 +22,12 @@ class _Entry:
     answered: int
     heard_at: float
     trying: bool
+    is_new: bool
+    """It has connected since the last roll call, and so tried nothing for it."""
+
+    @property
+    def needs_another_call(self) -> bool:
+        return self.is_new or (bool(self.process.problems) and not self.trying)
 
 
 def _unchecked(guard: Process) -> Process:
@@ -57,7 +63,8 @@ class Roll:
         name, now, self._inherited = call.guard.name, clock.now(), None
         if name not in self._entries:  # Those that fell silent matter only while nobody has taken their place.
             self._entries = {n: entry for n, entry in self._entries.items() if now - entry.heard_at < _SILENT_S}
-        self._entries[name] = _Entry(call.guard, call.answered, now, call.trying)
+        is_new = call.answered < 0 or name not in self._entries or self._entries[name].is_new
+        self._entries[name] = _Entry(call.guard, call.answered, now, call.trying, is_new)
         if call.leaving:
             self._entries = {n: e for n, e in self._entries.items() if n != name and now - e.heard_at < _SILENT_S}
         self._answered.notify()
@@ -68,13 +75,15 @@ class Roll:
         return self._called_again.get(guard, self._everyone_called)
 
     def _call(self, check: str) -> None:
-        """A check that tries again calls only the guards that have failed it, or all would have to be well at once."""
+        """A check's later tries call only the guards that have yet to pass, or all would have to be well at once."""
         self._roll_call += 1
         if check and check == self._check:
-            failed = (name for name, entry in self._entries.items() if entry.process.problems and not entry.trying)
+            failed = (name for name, entry in self._entries.items() if entry.needs_another_call)
             self._called_again |= dict.fromkeys(failed, self._roll_call)
         else:
             self._everyone_called, self._called_again, self._check = self._roll_call, {}, check
+        for entry in self._entries.values():
+            entry.is_new = False
         self._called.notify()
 
     def ways_in(self, *, answered: bool) -> WaysIn:
