@@ -89,11 +89,13 @@ def troubled_move(trial: Trial) -> None:
             trial.premise(not trial.status()["sites"]["north"]["ready"], f"north is still filling when {place} is lost")
             _lose(trial, place)
         _place(trial, "add", "north")
+        _close_puts_in_flight(trial)
         for lost in ("guest", "standby", "witness", "writer"):
             seats = _await_seats(trial)
             _await_ready(trial, seats["guest"])
             _lose_while_shared(trial, seats, lost)
         if (seats := _await_seats(trial))["guest"] == "north":
+            _close_puts_in_flight(trial)
             _await_ready(trial, "north")
             _place(trial, "replace", "west", "--with", "north")
     trial.aim_at("east", "north")
@@ -110,6 +112,11 @@ def _lose(trial: Trial, place: str) -> None:
     trial.fault("start", place)
     trial.settle()
     expect_writes(trial, f"once {place} is back")
+
+
+def _close_puts_in_flight(trial: Trial) -> None:
+    """The writer's power cut has left them `maybe_lost`, and `place replace` is refused while a finding is open."""
+    trial.require(trial.command("reconcile"), "done")
 
 
 def _await_seats(trial: Trial) -> dict[str, str]:
