@@ -21,6 +21,7 @@ from test_voided_deletes import resend_before_the_rejoin
 from siteswitch.guard import Condition
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.journal import Intent, Loss
+from siteswitch.protocol.keys import Result, Verdict, Write
 from siteswitch.protocol.lost_writes import REPLACED
 from siteswitch.protocol.messages.parcels import Ship
 from siteswitch.protocol.operations import Failover, Reconcile, Resolve
@@ -382,6 +383,42 @@ def test_a_stranded_resend_may_be_dropped_only_for_an_earlier_try_that_was_appli
             storage.on_release("east", resend)
 
     assert ("dropped the stranded" in offences(write_a_row_and_a_page_twice, drop_the_last_put)) == (case != "applied")
+
+
+async def commit_a_put_that_the_failover_has_applied(scene):
+    """As in seed 7400085."""
+    storage, first = scene.world.storage, await scene.put(PAGE)
+    await asyncio.sleep(1)
+    held = scene.hold_next_put(0.9)
+    put = scene.put(PAGE, condition=Condition(one_of=(first.version,)), idempotent=True)
+    await asyncio.sleep(0.1)
+    with scene.faults.isolated("east"):
+        assert (await scene.operator.order(Failover("west"))).outcome == "done"
+        assert held[0] in storage.applied
+        await until(lambda: storage.committed[held[0]].condition)
+    await put
+
+
+def test_a_site_that_is_cut_off_may_commit_a_put_that_the_failover_has_applied(offences):
+    assert offences(partial(play, commit_a_put_that_the_failover_has_applied), carry_bytes=CARRYING.carry_bytes) == ""
+
+
+@pytest.mark.parametrize("case", ["the same", "other data", "another request", "not applied", "committed too"])
+def test_no_other_write_may_commit_under_the_version_of_an_applied_put(offences, case):
+    def commit_again(world, _):
+        storage = world.storage
+        version = max(version for version, write in storage.committed.items() if write.revision.key == PAGE)
+        put = storage.committed[version]
+        known = Write(put.revision, Condition(exists=False) if case == "committed too" else None, put.request)
+        late = replace(put, condition=Condition(exists=True))
+        late = replace(late, request=b"other") if case == "another request" else late
+        late = replace(late, revision=replace(put.revision, data=b"other")) if case == "other data" else late
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(storage, "committed", storage.committed | {version: known})
+            patch.setattr(storage, "applied", set() if case == "not applied" else {version})
+            storage.note_verdict("east", late, Verdict(Result.REPLACED))
+
+    assert ("two writes committed" in offences(write_a_row_and_a_page_twice, commit_again)) == (case != "the same")
 
 
 async def doubt_an_early_put(operation, emptied, rebooted, excused, scene):
