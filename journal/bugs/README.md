@@ -631,6 +631,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A shard that was backed up before the others stayed behind for good](shards-backed-up-in-turn.md)
 - [A slow write that listed a file was refused](slow-write-with-links-refused.md)
 - [A sound database was taken to have gone backwards](sound-database-distrusted-after-a-switch.md)
+- [A first start with a spare place listed never opened an epoch, and nothing said why](spares-stop-the-first-start-unexplained.md)
 - [The standby called rows lost on a deposed primary's word](standby-believed-deposed-primary.md)
 - [The standby kept the row of an unanswered write that the writer had refused](standby-keeps-a-refused-write.md)
 - [Restoring the standby's database destroyed conflicts' bodies at both sites](standby-restore-sweeps-conflicts.md)

@@ -7,7 +7,7 @@ from dataclasses import replace
 
 import msgspec
 import pytest
-from steps import FILE, PAGE, until, write
+from steps import FILE, PAGE, holds, until, write
 
 from siteswitch.payload import Payload
 from siteswitch.protocol import quorum, seats
@@ -81,7 +81,7 @@ def is_shared(world):
 
 async def latest_script(*cast):
     """A local function cannot be sent to the forked process, which inherits this list."""
-    await SCRIPTS[-1](*cast)
+    return await SCRIPTS[-1](*cast)
 
 
 def play(script, layout=CARRIED):
@@ -482,6 +482,21 @@ def test_a_script_passes_with_its_safeguard_and_fails_without(monkeypatch, remov
     monkeypatch.setattr(newcomers, "finish_moving", lambda *_: asyncio.sleep(0))
     with pytest.raises(AssertionError):
         play(script, layout)
+
+
+def test_check_says_why_no_first_epoch_opens_while_the_file_lists_spares():
+    """As in seed 7400274."""
+
+    async def script(world, clients, faults, operator):
+        with faults.stopped("east"):
+            world.list_newcomers()
+        await asyncio.sleep(10)
+        problems, _ = await world.ask(name := "east-controller-0", world.services[name].check(), 10)
+        assert not world.state()
+        return any("list only two sites" in problem.fix for problem in problems)
+
+    SCRIPTS.append(script)
+    assert holds(latest_script, replace(BARE, round_trip_seconds=0.25))
 
 
 @pytest.mark.parametrize(("seed", "carry_bytes"), [(seed, ALL * (seed % 2)) for seed in range(12)])

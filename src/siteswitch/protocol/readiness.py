@@ -155,14 +155,18 @@ def without_quorum(writer: str, places: quorum.Places, tips: Tips) -> tuple[str,
     )
 
 
-def of_journal(site: str, state: State | None, places: quorum.Places, tips: Tips) -> Iterator[Problem]:
+def of_journal(
+    site: str, state: State | None, places: quorum.Places, tips: Tips, *, lists_spares: bool = False
+) -> Iterator[Problem]:
     """`tips` are those of the keepers that have answered lately."""
 
     def outage(problem: str, fix: str) -> Problem:
         return Problem(site, problem, fix, "outage")
 
     if state is None or not tips:
-        yield outage("No keeper answers with an epoch.", "Start the keepers and the first writer's scribe.")
+        first = " Before the first start, list only two sites and at most one witness. Add the others afterwards."
+        fix = "Start the keepers and the first writer's scribe." + first * lists_spares
+        yield outage("No keeper answers with an epoch.", fix)
         return
     guest = state.seats.guest if state.seats.guest and state.seats.guest.name == site else None
     if not (guest or site in state.sites) or not state.sites.keys() <= places.keys():

@@ -33,6 +33,8 @@ def next_order(world: World, operator: Operator, *, retiring: bool) -> operation
 async def trade_seats(world: World, faults: Faults, operator: Operator) -> None:
     dice = world.dice("newcomers")
     await asyncio.sleep(3 * dice.random())
+    while not world.state():  # No first epoch opens while the file lists spares.
+        await asyncio.sleep(1)
     world.list_newcomers()
     striking = asyncio.create_task(_strike_at_changes(world, faults))
     try:

@@ -205,7 +205,8 @@ class Survey:
         if self._lost_journal.value and not self._state():
             yield self._lost_journal.value
             return
-        yield from readiness.of_journal(of, self._state(), journal.roster, journal.tips)
+        spares = journal.members.listed.has_spares
+        yield from readiness.of_journal(of, self._state(), journal.roster, journal.tips, lists_spares=spares)
         for place in (of, *(config.places.keys() - config.sites)):
             yield from readiness.of_nodes(place if place == of else "", self._roles(place), silent, self._moved(place))
             yield from readiness.of_keepers(journal.roster.get(place, ()), journal.tips)
