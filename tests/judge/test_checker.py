@@ -729,6 +729,28 @@ def test_a_resend_s_acknowledgement_binds_only_the_reads_after_it(case):
     assert failures(verdicts).get("no_wrong_data") == (None if case == "excused" else VICTIM)
 
 
+@pytest.mark.parametrize("read_at", [("east", "west"), ("west",)])
+def test_a_resolved_key_is_read_at_both_sites_though_a_third_once_had_a_seat(read_at):
+    def discard(run):
+        close_as_unavailable(run)
+        options = "--version", show_version(run.new.version), "--keep", "current"
+        run.step("command", "conflicts", "resolve", "page", "victim", *options, outcome="done")
+        for site in read_at:
+            run.read("victim", run.old, site=site, phase="resolved")
+
+    def ask_a_third_site(run):
+        run.write("victim")
+        run.read("victim", run.shown["victim"], site="north")
+
+    verdicts = Run().play(
+        before_switch=ask_a_third_site,
+        before_failover=lambda run: leave_a_conflict(run, "victim"),
+        after_failover=lambda run: run.write("victim", status=NO_ANSWER),
+        at_the_end=discard,
+    )
+    assert failures(verdicts) == ({} if len(read_at) == 2 else {"sites_agree": VICTIM})
+
+
 @pytest.mark.parametrize("answer", ["right", "stale", "absent"])
 def test_discarding_the_write_that_withheld_a_key_uncovers_the_one_before(answer):
     def discard(run):

@@ -45,7 +45,8 @@ def _wrong(history: History, key_history: KeyHistory, step: Step) -> str:
     options, outcome = dict(zip(step.args[3::2], step.args[4::2], strict=True)), step.result.get("outcome")
     before = max((read for read in key_history.reads if read.end < step.start), key=lambda read: read.sent)
     last = {read.site: read for read in sorted(key_history.resolved, key=lambda read: read.sent)}
-    if len(last) < len(history.sites) or len({*map(_shown, last.values())}) > 1:
+    seated = min(len(history.sites), 2)  # A run that replaces a site has asked three.
+    if len(last) < seated or len({*map(_shown, last.values())}) > 1:
         return "the sites then differ"
     after, stranded = next(iter(last.values())), parse_version(options["--version"])
     if options.get("--expect-version", show_version(before.version)) != show_version(before.version):
