@@ -312,3 +312,14 @@ async def delete_throughout_a_failover(world, clients, faults, operator):
 
 def test_deletes_share_their_wait_for_the_old_readers_and_end_with_their_leases():
     assert holds(delete_throughout_a_failover, Layout())
+
+
+async def read_over_a_slow_link(world, clients, faults, operator):
+    await asyncio.sleep(4)
+    with mock.patch.object(world.links, "_one_way_seconds", 0.52):
+        await asyncio.sleep(6)
+        return all([await answers(world, OLD) for _ in range(5)])
+
+
+def test_a_round_trip_of_a_second_only_delays_a_read_that_needs_the_writer():
+    assert holds(read_over_a_slow_link, Layout())

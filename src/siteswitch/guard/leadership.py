@@ -19,7 +19,8 @@ from siteswitch.runtime.batcher import ANY_NUMBER, Batcher
 from siteswitch.site import Site
 
 _SCRIBE_S = 0.25
-_KEEPERS_S = 1.0
+_KEEPERS_S = HELD_S / 2
+"""The longest round trip on which a read lease is renewed before it ends. Such a link must only delay a read."""
 _NEWS_S = 0.75
 _AGAIN_S = 0.05
 
