@@ -616,6 +616,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A standby that was just restored showed a transaction without an earlier one](restored-standby-serves-a-gap.md)
 - [A restored writer listed a failover's loss again as damage](restored-writer-listed-a-loss-twice.md)
 - [Requests stayed held](resume-never-runs.md)
+- [A `place replace` that had shared the seat ended as `refused`](resumed-trade-says-nothing-changed.md)
 - [The retry of a refused put with no condition got 412](retry-of-a-refused-put-gets-412.md)
 - [A retry that matched no row was acknowledged, and the row came back](retry-that-matches-no-row.md)
 - [An idempotency key that was used again for other bytes spoiled an older revision](reused-idempotency-key-spoils-a-revision.md)
@@ -627,6 +628,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A restored standby served one row of a transaction without the others](row-copied-ahead-of-its-transaction.md)
 - [S3 acknowledged a delete that the guard had refused](s3-acknowledged-a-refused-delete.md)
 - [A body that only the keepers had waited for `reconcile`](scrubber-reads-no-parcels.md)
+- [At a round trip of 1 s, the writer's gateway refused every connection](second-of-round-trip-closes-the-gateway.md)
 - [A writer that was seeded from the standby never took writes again](seeded-writer-stays-closed.md)
 - [A shard that was backed up before the others stayed behind for good](shards-backed-up-in-turn.md)
 - [A slow write that listed a file was refused](slow-write-with-links-refused.md)

@@ -195,6 +195,24 @@ def test_a_new_scribe_gives_a_shared_seat_back():
     play(script)
 
 
+def test_a_trade_that_is_taken_over_and_cannot_begin_again_is_aborted_and_not_refused():
+    async def script(world, clients, faults, operator):
+        await fill(world, operator, "north")
+        with faults.lagging("blobs", 5):
+            await write(clients)
+            replacing = asyncio.create_task(operator.order(PlaceReplace("west", "north"), 60))
+            await until(lambda: is_shared(world))
+            await asyncio.sleep(0.3)
+        with faults.stopped("north"):
+            with faults.stopped("east"):
+                await asyncio.sleep(1)
+            operation = await replacing
+        assert (operation.outcome, "do not follow" in operation.reason) == ("aborted", True), operation.reason
+        assert set(world.state().voters) == {"east", "west", "witness"}
+
+    play(script, BARE)
+
+
 def test_a_standby_that_is_gone_for_good_is_replaced_once_it_is_given_up():
     async def script(world, clients, faults, operator):
         await write(clients)

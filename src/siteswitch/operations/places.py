@@ -36,12 +36,13 @@ _SHOWN = 5
 async def carry_out(run: Run, order: operations.AnyPlace) -> Ended:
     run.step(operations.CHECK)
     if (await run.state()).writer != run.site.name:
-        return Ended("refused", "The writer has moved.", "Run the same command again.")
+        outcome: operations.Outcome = "unknown" if run.operation.begun else "refused"
+        return Ended(outcome, "The writer has moved.", "Run the same command again.")
     match order:
         case operations.PlaceAdd():
             return await _add(run, order)
         case operations.PlaceReplace():
-            return await _replace(run, order)
+            return await (_resume_replacing if run.operation.begun else _replace)(run, order)
         case operations.PlaceRemove():
             return await _remove(run, order)
 
@@ -70,6 +71,16 @@ async def _add(run: Run, order: operations.PlaceAdd) -> Ended:
     leaver = site.peer_name if name in site.config.whole.sites else now.witness
     next_step = f"Once `status` shows that it is ready, run `place replace {leaver} --with {name}`."
     return Ended("done", f"{name} is the guest, and is being filled.", next_step)
+
+
+async def _resume_replacing(run: Run, order: operations.PlaceReplace) -> Ended:
+    """Its first controller may have shared the seat, so this one cannot say that nothing has changed."""
+    try:
+        return await _replace(run, order)
+    except Ended as ending:
+        if ending.outcome != "refused":
+            raise
+        return Ended("aborted", f"The trade was broken off. {ending.happened}", ending.next_step)
 
 
 async def _replace(run: Run, order: operations.PlaceReplace) -> Ended:
