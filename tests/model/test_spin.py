@@ -11,10 +11,19 @@ MODELS = Path(__file__).parents[2] / "model"
 SOUND = [("epochs",), ("epochs", "WIPE"), ("epochs", "ALONE"), ("epochs", "SNAPSHOT"), ("leases",), ("takeover",)]
 SOUND += [("carried",), ("carried", "KEYED=0"), ("carried", "UPLOADS", "FAILOVERS=1")]
 SOUND += [("bars",), ("readers",)]
-SOUND += [("armed",)]
+SOUND += [("armed",), ("drain",)]
 SOUND += [("tables",), *(("tables", more, "TROUBLES=1") for more in ("DELETES", "SCHEMA", "INCOMPLETE"))]
 SOUND += [("seats", "PUT", "TERMS=2"), ("seats", "DELETE", "TERMS=2", "CHANGES=2", "WITNESS")]
 BROKEN = [
+    ("drain", "FAILED_COPY_NOT_PROBED"),
+    ("drain", "DONE_WHILE_PROBING"),
+    ("drain", "SILENT_LOOK_PASSES"),
+    ("drain", "ONLY_THE_SHARE_THAT_NOTICED_BEGINS_AGAIN"),
+    ("drain", "ANSWER_TO_AN_EARLIER_ATTEMPT_COUNTS"),
+    ("drain", "NEWEST_WATERMARK_BELIEVED"),
+    ("drain", "EARLIER_ROUND_STANDS"),
+    ("drain", "FALLEN_WATERMARK_IGNORED"),
+    ("drain", "NEW_INCARNATION_IGNORED"),
     ("seats", "ONE_ENTRY", "CHANGES=1", "TERMS=2"),
     ("seats", "OLD_VOTERS_FIRST", "CHANGES=1"),
     ("seats", "ANY_TWO_PLACES", "CHANGES=2", "TERMS=2"),
