@@ -266,7 +266,7 @@ def test_a_guard_that_starts_between_two_tries_of_a_check_is_called():
     assert run_script(start_a_guard_during_the_check, Layout(web_processes=2), 0).offences == []
 
 
-async def switch_past_late_content(one_in, late_s, world, clients, faults, operator):
+async def switch_past_late_content(one_in, late_s, copy_s, world, clients, faults, operator):
     east, numbers, copies = world.storage.sites["east"].content, itertools.count(), Counter()
 
     def pass_on(*write, at_once=east.on_write):
@@ -274,6 +274,7 @@ async def switch_past_late_content(one_in, late_s, world, clients, faults, opera
 
     async def count(auditor):
         copies[auditor] += 0.5
+        await asyncio.sleep(copy_s / 2 if world.state().writer == "east" else 0)  # Later ones are the trial writes.
 
     async def edit():
         for number in itertools.count():
@@ -293,6 +294,8 @@ async def switch_past_late_content(one_in, late_s, world, clients, faults, opera
     assert 0 < copies.total() < (len(attempts) - began) / 2
 
 
-@pytest.mark.parametrize(("one_in", "late_s"), [(10, 0.9), (1, 0.4)])
-def test_a_switch_takes_late_writes_from_the_journal_but_not_a_whole_late_stream(one_in, late_s):
-    assert run_script(partial(switch_past_late_content, one_in, late_s), Layout(carry_bytes=ALL), 0).offences == []
+@pytest.mark.parametrize(("one_in", "late_s", "copy_s"), [(10, 0.9, 0), (1, 0.4, 0), (10, 0.16, 2)])
+def test_a_switch_takes_late_writes_from_the_journal_but_not_a_whole_late_stream(one_in, late_s, copy_s):
+    """Nor does it wait for a copy that the stream has overtaken."""
+    script = partial(switch_past_late_content, one_in, late_s, copy_s)
+    assert run_script(script, Layout(carry_bytes=ALL), 0).offences == []

@@ -28,6 +28,7 @@ class Queued:
     size: int
     made_at: float
     missed: bool = False
+    hedged: bool = False
     failures: int = 0
     retry_at: float = 0
     older: "list[Queued] | None" = None
