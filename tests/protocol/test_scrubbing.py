@@ -9,7 +9,7 @@ import pytest
 
 from siteswitch.protocol.keys import key_hash
 from siteswitch.runtime import clock
-from siteswitch.scrub.compare import RANGES, Inventory, Sampler, Tally, expected, period_s
+from siteswitch.scrub.compare import RANGES, Inventory, Sampler, Tally, expected, period_s, sort_listed
 from siteswitch.stores.object_names import hashed_object_of, name_of
 from siteswitch.stores.s3 import listing as s3_listing
 from siteswitch.stores.s3 import skimming
@@ -147,6 +147,53 @@ async def test_listings_side_by_side_give_each_name_once_and_waste_few_pages(nam
     await s3_listing.in_ranges(page_after, take)
     assert sorted(taken) == names
     assert most_running > 2 and pages < 1.25 * 400
+
+
+def a_title(number):
+    dice = random.Random(number)
+    words = dice.choices(["Café", "de", "Flore,", "(7)", "Émile", "a-b", "a", "Z", "~", "東京", "_", "0"], k=4)
+    return " ".join(words) + "x" * 200 * (dice.random() < 0.01) + f" {number}.jpg"
+
+
+@pytest.mark.parametrize("versions", [1, 3])
+@pytest.mark.parametrize("name", [lambda n: f"File-{n}", lambda n: random.Random(n).randbytes(8).hex(), a_title])
+async def test_each_page_of_rows_is_found_by_listing_little_more_than_its_own_names(name, versions):
+    heads = sorted((("media", name(n)), 8 + 4 * n) for n in range(40_000))
+    lost = {*random.Random(1).sample(heads, 50), heads[0], heads[-1], *heads[2_490:4_000]}
+    stored = sorted(name_of((key, v - older)) for key, v in heads for older in range((key, v) in lost, versions))
+    finder, listed, running, most_running = s3_listing.Finder(), [], 0, 0
+
+    async def page_after(after, most):
+        nonlocal running, most_running
+        most_running = max(most_running, running := running + 1)
+        await asyncio.sleep(0)
+        running -= 1
+        start = bisect_right(stored, after)
+        return {name: name for name in stored[start : start + most]}
+
+    async def rest(names):
+        listed.append(names)
+
+    pages = [map(name_of, heads[start : start + 2_500]) for start in range(0, len(heads), 2_500)]
+    found = await asyncio.gather(*(finder.find(page, page_after, rest) for page in pages))
+    assert [item for page in found for item in page.items() if item[0] != item[1]] == []
+    assert {name for page in found for name in page} == {name_of(head) for head in heads if head not in lost}
+    assert 2 < most_running < len(pages)
+    assert sum(listed) < (2 if name is a_title else 1.1) * len(stored)
+
+
+async def test_a_listing_that_does_not_move_on_finds_nothing_and_ends():
+    async def page_after(after, most):
+        return {"v1/": 1}
+
+    assert await s3_listing.Finder().find(["v1/a/b.1-1"], page_after, asyncio.sleep) == {}
+
+
+def test_a_body_is_as_it_was_only_if_its_size_and_any_recorded_stamp_are_listed():
+    key = "media", "Logo"
+    same, absent = [(key, 1, 9, b"stamp"), (key, 1, 9, b"")], [(key, 2, 9, b"stamp"), (key, 2, 9, b"")]
+    changed = [(key, 1, 9, b"other"), (key, 1, 9, None), (key, 1, 8, b"stamp"), (key, 1, 8, b"")]
+    assert sort_listed(same + changed + absent, [(9, b"stamp")] * 6 + [None] * 2) == (same, changed, absent)
 
 
 def test_a_sample_has_bodies_of_every_size():

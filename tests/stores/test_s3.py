@@ -12,7 +12,7 @@ from aiohttp.test_utils import RawTestServer
 from msgspec.structs import replace
 
 from siteswitch.payload import Payload
-from siteswitch.protocol.keys import Body, Revision
+from siteswitch.protocol.keys import Body, Revision, key_hash
 from siteswitch.protocol.originals import Original
 from siteswitch.site.wholeness import flaws
 from siteswitch.stores.adopted_bucket import ExactBucket, Listed, Rejected
@@ -20,7 +20,7 @@ from siteswitch.stores.base import Busy, Unreadable
 from siteswitch.stores.s3 import bodies as s3
 from siteswitch.stores.s3 import listing as s3_listing
 from siteswitch.stores.s3.bodies import S3Bodies
-from siteswitch.stores.tokens import NAME_BYTES, name_token
+from siteswitch.stores.tokens import NAME_BYTES, name_token, stamped_token
 from siteswitch_lab.http import put_to_s3
 
 
@@ -95,6 +95,10 @@ async def test_no_foreign_name_stops_a_scan_or_hides_an_object_of_ours(make_lab,
         assert sorted(item for item in found if isinstance(item, str)) == sorted(names[:count])
     await store.list_tokens(take)
     assert [token[:NAME_BYTES] for token in stamped] == [name_token(*object_)]
+    [before, (size, stamp), after] = await store.listed(
+        [(("a", "a"), 1), object_, (("zoo", "a"), 1)], lambda _: take([])
+    )
+    assert (before, [stamped_token(key_hash(object_[0]), 1, size, stamp)], after) == (None, stamped, None)
     await store.close()
 
 

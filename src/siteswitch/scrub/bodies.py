@@ -12,15 +12,20 @@ from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
 
+from msgspec import Struct, json
+from msgspec.structs import replace
+
 from siteswitch.config import BodyStore
 from siteswitch.protocol.keys import Head, Key
 from siteswitch.protocol.naming import shard_name
+from siteswitch.protocol.versions import Version
+from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import batches
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import Headway
 from siteswitch.runtime.tasks import each_streamed, together
-from siteswitch.scrub.compare import RANGES, Sampler, expected
-from siteswitch.scrub.listing import has_stamps, take_inventory
+from siteswitch.scrub.compare import RANGES, Sampler, expected, sort_listed
+from siteswitch.scrub.listing import can_follow_rows, has_stamps, take_inventory
 from siteswitch.scrub.pace import Pace, give_way, sharing_the_loop
 from siteswitch.scrub.walk import Job, Walk, cursor_of, heads_of, key_of, outlined, pages
 from siteswitch.site.wholeness import flaws_of_each
@@ -29,6 +34,11 @@ from siteswitch.stores.base import Outline, StoreError
 log = logging.getLogger(__name__)
 _READING = "reading "
 """Begins the cursor of a comparison whose sample has failed."""
+_AFTER = "after "
+"""Begins that of one which goes by stretches of rows."""
+_STRETCH_S = 15.0
+"""An auditor's death costs this much work at most. The store is short of requests for a moment between stretches."""
+_STRETCH_AT_ONCE = 20
 _READ_PAGE = 500
 _PAGES_AT_ONCE, _FORESEEN_AT_ONCE = 3, 6
 _MOST_FORESEEN_BYTES = 256 << 20
@@ -109,18 +119,78 @@ class _Foreseen:
     """Those of its sample that have not been read whole."""
 
 
-class _Round:
-    """Compares one range of tokens. A hurried one reads the rows and their sample beside the listing. That only ever
-    clears a page: one with any difference is read again once the listing has ended, and is judged like any other."""
+class _Progress(Struct):
+    """What a comparison of names takes from one stretch to the next."""
 
-    def __init__(self, job: Job, store: BodyStore, on_damage: OnDamage) -> None:
-        self._job, self._store, self._on_damage = job, store, on_damage
-        self._stamped, self._sampler, self._headway = has_stamps(job.cell, store), Sampler(job.listed_after), Headway()
-        self._at_once = _PAGES_AT_ONCE if job.busy >= _PAGES_AT_ONCE else 1
-        self._may_read = _FEW_UNSTAMPED if self._stamped and job.is_hurried and not job.audit else 0
-        self._may_read_bytes = _FEW_UNSTAMPED_BYTES
+    sampler: Sampler
+    may_read: int
+    """Of the bodies that have no stamp."""
+    may_read_bytes: int = _FEW_UNSTAMPED_BYTES
+    after: Key | None = None
+    owed: Version = 0
+    """By the store, which rises when it goes backwards."""
+
+
+def _begun(job: Job, store: BodyStore) -> _Progress:
+    reads_few = has_stamps(job.cell, store) and job.is_hurried and not job.audit
+    return _Progress(Sampler(job.listed_after), _FEW_UNSTAMPED if reads_few else 0)
+
+
+async def _resumed(job: Job, store: BodyStore, cursor: str) -> _Progress:
+    """What has been compared counts only if the store has not gone backwards since."""
+    owed = (await job.cell.rows.record()).owed[store]
+    if cursor and (progress := json.decode(cursor.removeprefix(_AFTER), type=_Progress)).owed == owed:
+        return progress
+    return replace(_begun(job, store), owed=owed)
+
+
+class _Pass:
+    """Confirms by reads whatever a listing does not show as the rows have it, and a sample of the rest."""
+
+    def __init__(self, job: Job, store: BodyStore, on_damage: OnDamage, progress: _Progress) -> None:
+        self._job, self._store, self._on_damage, self._progress = job, store, on_damage, progress
+        self._stamped, self._headway = has_stamps(job.cell, store), Headway()
         self.keys, self.believed = 0, True
         """Whether the listing can still be believed."""
+
+    async def _confirm(
+        self, picked: list[Outline], same: list[Outline], changed: list[Outline], absent: list[Outline]
+    ) -> None:
+        listed = same + changed
+        self._count(len(listed) + len(absent), len(listed), sum(one[3] != b"" for one in listed))
+        unstamped = self._few_unstamped(listed)
+        await self._headway.step(self._check, picked, absent, sorted({*changed, *unstamped} - {*picked}))
+        self._job.compared.update(stamping=len(unstamped))
+
+    def _few_unstamped(self, listed: list[Outline]) -> list[Outline]:
+        """None once they have turned out to be many."""
+        progress = self._progress
+        unstamped = [one for one in listed if one[3] == b""] if progress.may_read else []
+        progress.may_read_bytes -= sum(one[2] for one in unstamped)
+        are_few = len(unstamped) <= progress.may_read and progress.may_read_bytes >= 0
+        progress.may_read = progress.may_read - len(unstamped) if are_few else 0
+        return unstamped if are_few else []
+
+    async def _check(self, *groups: list[Outline]) -> None:
+        job, store = self._job, self._store
+        listed, absent, changed = [await heads_of(job, group) for group in groups]
+        damage = await examine(job, wanted := await job.unreported(absent + listed + changed))
+        if unsure := set(absent).intersection(damage.unreadable):
+            raise StoreError(f"the {store} store neither lists {min(h.key for h in unsure)}, nor says that it is gone")
+        await self._on_damage(job, damage)
+        job.compared.update(bytes=len(wanted))
+        self.believed &= set(listed).isdisjoint(damage.gone + damage.unreadable)
+
+    def _count(self, names: int, sizes: int, stamps: int) -> None:
+        self.keys += names
+        self._job.compared.update(name=names)
+        if self._stamped:
+            self._job.compared.update(size=sizes, stamp=stamps)
+
+
+class _Round(_Pass):
+    """Compares one range of tokens. A hurried one reads the rows and their sample beside the listing. That only ever
+    clears a page: one with any difference is read again once the listing has ended, and is judged like any other."""
 
     async def run(self, low: int) -> int:
         """Returns where its range of tokens stops."""
@@ -132,14 +202,15 @@ class _Round:
             listed.set()
 
         await together([list_store(), self._foresee(foreseen, listed)] if job.is_hurried else [list_store()])
-        pace = Pace(job.busy, len(job.site.stores.cells), self._at_once, job.site)
+        at_once = _PAGES_AT_ONCE if job.busy >= _PAGES_AT_ONCE else 1
+        pace = Pace(job.busy, len(job.site.stores.cells), at_once, job.site)
 
         async def judge(page: tuple[list[Outline], _Foreseen | None]) -> None:
             await asyncio.sleep(0)  # The next page is asked for first, so that the database works meanwhile.
             await self._judge(*page)
             await pace.rest(job.page_size)
 
-        await each_streamed(self._uncleared(foreseen), judge, self._at_once)
+        await each_streamed(self._uncleared(foreseen), judge, at_once)
         return self._inventory.high
 
     async def _foresee(self, foreseen: deque[_Foreseen], listed: asyncio.Event) -> None:
@@ -149,7 +220,7 @@ class _Round:
         async def read_rows() -> AsyncIterator[_Foreseen]:
             size = 0
             async for last, outlines in outlined(job, self._store, None, self._headway):
-                after, picked = foreseen[-1].last if foreseen else None, self._sampler.pick(outlines)
+                after, picked = foreseen[-1].last if foreseen else None, self._progress.sampler.pick(outlines)
                 async with sharing_the_loop():
                     page = _Foreseen(after, last, expected(outlines, stamped=self._stamped), picked, picked)
                     foreseen.append(page)
@@ -177,7 +248,7 @@ class _Round:
             page = foreseen.popleft()
             async with sharing_the_loop():
                 counts = page.expected and not page.unsound and self._inventory.has_all(page.expected)
-            if counts and not 0 < counts[0] - counts[1] <= self._may_read:
+            if counts and not 0 < counts[0] - counts[1] <= self._progress.may_read:
                 self._count(counts[0], *counts)
                 continue
             async for last, outlines in outlined(job, self._store, page.after, self._headway):
@@ -189,20 +260,8 @@ class _Round:
 
     async def _judge(self, outlines: list[Outline], foreseen: _Foreseen | None) -> None:
         same, changed, absent = self._inventory.sort(outlines)
-        listed = same + changed
-        self._count(len(listed) + len(absent), len(listed), sum(one[3] != b"" for one in listed))
-        picked = self._sample_again(foreseen, same) if foreseen else self._sampler.pick(same)
-        unstamped = self._few_unstamped(listed)
-        await self._headway.step(self._check, picked, absent, sorted({*changed, *unstamped} - {*picked}))
-        self._job.compared.update(stamping=len(unstamped))
-
-    def _few_unstamped(self, listed: list[Outline]) -> list[Outline]:
-        """None once they have turned out to be many."""
-        unstamped = [one for one in listed if one[3] == b""] if self._may_read else []
-        self._may_read_bytes -= sum(one[2] for one in unstamped)
-        are_few = len(unstamped) <= self._may_read and self._may_read_bytes >= 0
-        self._may_read = self._may_read - len(unstamped) if are_few else 0
-        return unstamped if are_few else []
+        picked = self._sample_again(foreseen, same) if foreseen else self._progress.sampler.pick(same)
+        await self._confirm(picked, same, changed, absent)
 
     def _sample_again(self, page: _Foreseen, same: list[Outline]) -> list[Outline]:
         """Only a body that is listed as it was can show that the listing lies. Others take the place of the rest."""
@@ -213,35 +272,56 @@ class _Round:
         others = Sampler(self._job.listed_after).pick(fresh)[::-1][:lacking]  # The large ones come last.
         return [outline for outline in same if outline[1] in failed] + others
 
-    async def _check(self, *groups: list[Outline]) -> None:
-        job, store = self._job, self._store
-        listed, absent, changed = [await heads_of(job, group) for group in groups]
-        damage = await examine(job, wanted := await job.unreported(absent + listed + changed))
-        if unsure := set(absent).intersection(damage.unreadable):
-            raise StoreError(f"the {store} store neither lists {min(h.key for h in unsure)}, nor says that it is gone")
-        await self._on_damage(job, damage)
-        job.compared.update(bytes=len(wanted))
-        self.believed &= set(listed).isdisjoint(damage.gone + damage.unreadable)
 
-    def _count(self, names: int, sizes: int, stamps: int) -> None:
-        self.keys += names
-        self._job.compared.update(name=names)
-        if self._stamped:
-            self._job.compared.update(size=sizes, stamp=stamps)
+class _Stretch(_Pass):
+    """Compares the next rows with what the store lists where their bodies should be. When it returns, every row
+    that its progress has passed has been judged, so that is a cursor."""
+
+    async def run(self) -> bool:
+        """Whether rows may be left."""
+        job, progress, until = self._job, self._progress, clock.now() + _STRETCH_S
+        pace, is_cut_short = Pace(job.busy, len(job.site.stores.cells), _STRETCH_AT_ONCE, job.site), False
+        reading = asyncio.Semaphore(_FORESEEN_AT_ONCE)
+
+        async def read_rows() -> AsyncIterator[list[Outline]]:
+            nonlocal is_cut_short
+            async for last, outlines in outlined(job, self._store, progress.after, self._headway):
+                progress.after = last
+                if outlines:
+                    yield outlines
+                if is_cut_short := clock.now() >= until or not self.believed:
+                    return
+
+        async def judge(outlines: list[Outline]) -> None:
+            objects = [(key, version) for key, version, _, _ in outlines]
+            listed = await job.cell.bodies[self._store].listed(objects, pace.rest)  # type: ignore[attr-defined]
+            async with sharing_the_loop():
+                same, changed, absent = sort_listed(outlines, listed)
+                picked = progress.sampler.pick(same)
+            async with reading:
+                await self._confirm(picked, same, changed, absent)
+
+        await each_streamed(read_rows(), judge, _STRETCH_AT_ONCE)
+        return is_cut_short
 
 
 async def compare_names(job: Job, store: BodyStore, cursor: str, on_damage: OnDamage) -> Walk:
-    """It can resume only between the rounds of a listing, or once it is reading everything."""
+    """It can resume after each stretch or each round of a listing, and anywhere once it is reading everything."""
     while not cursor.startswith(_READING):
-        high = await (one := _Round(job, store, on_damage)).run(int(cursor or 0))
-        keys, believed = one.keys, one.believed
-        if not believed:
+        one: _Pass
+        if cursor.startswith(_AFTER) or (not cursor and job.is_hurried and can_follow_rows(job.site, job.cell, store)):
+            one = stretch = _Stretch(job, store, on_damage, progress := await _resumed(job, store, cursor))
+            reached = _AFTER + json.encode(progress).decode() if await stretch.run() else None
+        else:
+            one = round_ = _Round(job, store, on_damage, _begun(job, store))
+            reached = str(high) if (high := await round_.run(int(cursor or 0))) < RANGES else None
+        if not one.believed:
             log.warning("the %s of %s list bodies that they lack, so all are read", store, shard_name(job.cell.index))
-        cursor = str(high) if believed else _READING
-        if cursor == str(RANGES):
-            yield None, keys
+            reached = _READING
+        yield reached, one.keys
+        if reached is None:
             return
-        yield cursor, keys
+        cursor = reached
     async for reached, keys in read_all(job, store, cursor.removeprefix(_READING), on_damage):
         yield f"{_READING}{reached}", keys
 

@@ -5,10 +5,10 @@ would outgrow its limit keeps only a range of them, and the rest take another ro
 """
 
 import struct
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
-from msgspec import msgpack
+from msgspec import Struct, msgpack
 
 from siteswitch.protocol.keys import Head, Revision, key_hash
 from siteswitch.protocol.versions import Version
@@ -100,17 +100,30 @@ class Inventory:
         return same, changed, absent
 
 
-class Sampler:
+def sort_listed(
+    outlines: Sequence[Outline], listed: Sequence[tuple[int, bytes] | None]
+) -> tuple[list[Outline], list[Outline], list[Outline]]:
+    """As `Inventory.sort`, by the size and stamp that a listing shows for each."""
+    same, changed, absent = list[Outline](), list[Outline](), list[Outline]()
+    for outline, shown in zip(outlines, listed, strict=True):
+        if shown is None:
+            absent.append(outline)
+        else:
+            (same if outline[2] == shown[0] and outline[3] in (shown[1], b"") else changed).append(outline)
+    return same, changed, absent
+
+
+class Sampler(Struct):
     """Picks the listed bodies to read: all of the first few, and then one in many. A listing can outlive the bytes.
 
     Stores keep large bodies in other ways than small ones. So each doubling of their size has a sample of its own.
     """
 
-    def __init__(self, turn: int) -> None:
-        self._turn = turn
-        """Each pass picks others."""
-        self._seen = self._picked = 0
-        self._large_seen = Counter[int]()
+    turn: int
+    """Each pass picks others."""
+    seen: int = 0
+    picked: int = 0
+    large_seen: dict[int, int] = {}
 
     def pick(self, outlines: Sequence[Outline]) -> list[Outline]:
         by_size: dict[int, list[Outline]] = {}
@@ -118,21 +131,21 @@ class Sampler:
             by_size.setdefault((outline[2] // _LARGE_BYTES).bit_length(), []).append(outline)
         picked = self._pick_small(by_size.pop(0, []))
         for size, large in by_size.items():
-            before = self._large_seen[size]
-            self._large_seen[size] += len(large)
-            if not before or before // _SAMPLE_ONE_IN < self._large_seen[size] // _SAMPLE_ONE_IN:
-                picked.append(large[self._turn % len(large)])
+            before = self.large_seen.get(size, 0)
+            self.large_seen[size] = before + len(large)
+            if not before or before // _SAMPLE_ONE_IN < self.large_seen[size] // _SAMPLE_ONE_IN:
+                picked.append(large[self.turn % len(large)])
         return picked
 
     def _pick_small(self, outlines: Sequence[Outline]) -> list[Outline]:
-        self._seen += len(outlines)
-        due = max(_LEAST_SAMPLE + self._seen // _SAMPLE_ONE_IN - self._picked, 0)
+        self.seen += len(outlines)
+        due = max(_LEAST_SAMPLE + self.seen // _SAMPLE_ONE_IN - self.picked, 0)
         stride, picked, room = max(len(outlines) // max(due, 1), 1), list[Outline](), _SAMPLE_BYTES
-        for outline in outlines[self._turn % stride :: stride][:due]:
+        for outline in outlines[self.turn % stride :: stride][:due]:
             if (size := outline[2]) <= room:
                 picked.append(outline)
                 room -= size
-        self._picked += len(picked)
+        self.picked += len(picked)
         return picked
 
 

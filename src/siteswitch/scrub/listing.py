@@ -2,18 +2,23 @@
 
 Cells may share a store, whose listing is then in no order of cells. If the store can be divided, each cell's auditor
 lists one part, once, and hands every cell the tokens of its own names. So the work for each stays that of one cell.
+A part that is late is listed by others too.
 """
 
 import asyncio
+import math
 from collections import defaultdict
 from collections.abc import AsyncIterator
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from siteswitch.config import BodyStore
 from siteswitch.protocol.messages.scrubbing import Listing
 from siteswitch.protocol.versions import Version
+from siteswitch.runtime import clock
 from siteswitch.runtime.retry import Headway
-from siteswitch.runtime.tasks import together
+from siteswitch.runtime.tasks import Signal, together
 from siteswitch.scrub.compare import Inventory, Tally
 from siteswitch.scrub.pace import AFTER_FAILOVER, AT_ONCE, SHARED_AFTER_FAILOVER, Pace, sharing_the_loop
 from siteswitch.scrub.walk import Job
@@ -24,12 +29,18 @@ from siteswitch.stores.cell import Cell
 from siteswitch.stores.tokens import NAME_BYTES, STAMPED_BYTES, key_hash_in, name_token
 
 Page = tuple[str, list[ObjectId | str]]
+Part = tuple[int, list[bytearray]]
+"""As `Tally.of` gives it."""
 
 _MOST_TOKENS, _MOST_SHARED_BYTES = 14_000_000, 112_000_000
 """Half of those bytes, which is the most that one of several cells is sent, fit in a message."""
 _LISTING_S = 24 * 3600.0
 """The network itself notices an auditor that has died."""
 _HELD_S = 120.0
+_PIECES = 4
+_LATE_TIMES, _LEAST_LATE_S = 1.25, 5.0
+"""A part is late once it has taken so many times as long as three quarters of them, and so much longer. Only a quarter
+can be late, so their pieces ask no more of the store at once than all the parts did."""
 
 
 def sharing(site: Site, cell: Cell, store: BodyStore) -> list[int]:
@@ -40,6 +51,11 @@ def sharing(site: Site, cell: Cell, store: BodyStore) -> list[int]:
 
 def has_stamps(cell: Cell, store: BodyStore) -> bool:
     return hasattr(cell.bodies[store], "list_tokens") and not hasattr(cell.bodies[store], "scan_part")
+
+
+def can_follow_rows(site: Site, cell: Cell, store: BodyStore) -> bool:
+    """In a store that cells share, each would list all the others' names with its own."""
+    return bool(getattr(cell.bodies[store], "listed", None)) and len(sharing(site, cell, store)) == 1
 
 
 def _width(cell: Cell, store: BodyStore) -> int:
@@ -70,17 +86,19 @@ async def own_part(
         after = page[0]
 
 
-async def _tally(site: Site, cell: Cell, store: BodyStore, low: int, busy: float) -> Tally:
+async def _tally(
+    site: Site, cell: Cell, store: BodyStore, low: int, busy: float, piece: int = 0, pieces: int = 1
+) -> Tally:
     """Several requests are under way at once, so that the store works while this process does. Cells that share a
     store have those between them, or their requests would only queue there, ahead of the application's."""
     width, shared, bodies = _width(cell, store), len(sharing(site, cell, store)) > 1, cell.bodies[store]
     tally = Tally(low, min(_MOST_TOKENS, _MOST_SHARED_BYTES // width) if shared else _MOST_TOKENS, width)
-    pieces = max(AT_ONCE // len(_listers(site, cell, store)), 1)
+    streams = max(AT_ONCE // len(_listers(site, cell, store)), 1)
     # A cell that lists a shared store for all the others may take their turns too.
     turns = len(sharing(site, cell, store)) // len(_listers(site, cell, store))
     if len(_listers(site, cell, store)) > 1 and busy == AFTER_FAILOVER:
         busy = SHARED_AFTER_FAILOVER
-    pace = Pace(busy, len(site.stores.cells) // turns, pieces, site)
+    pace = Pace(busy, len(site.stores.cells) // turns, streams, site)
 
     async def take(tokens: list[bytes]) -> None:
         by_cell = defaultdict[int, list[bytes]](list, {} if shared else {cell.index: tokens})
@@ -95,12 +113,45 @@ async def _tally(site: Site, cell: Cell, store: BodyStore, low: int, busy: float
             await take([name_token(*item) for item in page if not isinstance(item, str)])
 
     if hasattr(bodies, "scan_part"):
-        await together(take_piece(piece, pieces) for piece in range(pieces))
+        await together(take_piece(piece * streams + stream, pieces * streams) for stream in range(streams))
     elif has_stamps(cell, store):
         await bodies.list_tokens(take)  # type: ignore[attr-defined]
     else:
         await take_piece(0, 1)
     return tally
+
+
+async def _gather(job: Job, calls: list[Listing]) -> list[Part]:
+    """Each part whole, or else all of its pieces, whichever comes first. Every cell asks the same auditors for them."""
+    site, began, pieces = job.site, clock.now(), min(_PIECES, len(calls) - 1)
+    answers, answered, late_at = 0, Signal(), math.inf
+
+    async def ask(call: Listing, turn: int) -> Part:
+        # One lister's failure must not cost the cell what the others have sent.
+        return await Headway().step(ask_auditor, site, site.name, turn, call, _LISTING_S)
+
+    async def in_pieces(call: Listing) -> list[Part]:
+        await answered.until(lambda: late_at < math.inf, _LISTING_S)
+        await asyncio.sleep(min(late_at - clock.now(), _LISTING_S))
+        return await together(ask(replace(call, piece=n, pieces=pieces), call.lister + 1 + n) for n in range(pieces))
+
+    async def either(call: Listing) -> list[Part]:
+        nonlocal answers, late_at
+        whole, pieced = site.tasks.spawn(ask(call, call.lister)), site.tasks.spawn(in_pieces(call))
+        try:
+            await asyncio.wait([whole, pieced], return_when=asyncio.FIRST_COMPLETED)
+            parts = pieced.result() if pieced.done() and not pieced.exception() else [await whole]
+        finally:
+            whole.cancel()
+            pieced.cancel()
+        if (answers := answers + 1) == len(calls) - len(calls) // _PIECES:
+            late_at = max(began + _LATE_TIMES * (clock.now() - began), clock.now() + _LEAST_LATE_S)
+            answered.notify()
+        return parts
+
+    if not job.is_hurried or len(calls) < _PIECES:
+        return await together(ask(call, call.lister) for call in calls)
+    return [part for parts in await together(map(either, calls)) for part in parts]
 
 
 async def take_inventory(job: Job, store: BodyStore, low: int) -> Inventory:
@@ -111,8 +162,7 @@ async def take_inventory(job: Job, store: BodyStore, low: int) -> Inventory:
     else:
         listers = _listers(site, cell, store)
         calls = [Listing(store, lister, cell.index, low, job.listed_after, job.busy) for lister in listers]
-        # One lister's failure must not cost the cell what the others have sent.
-        parts = await together(Headway().step(ask_auditor, site, site.name, c.lister, c, _LISTING_S) for c in calls)
+        parts = await _gather(job, calls)
     inventory = Inventory(low, min(high for high, _ in parts), _width(cell, store))
     for _, ranges in parts:
         while ranges:
@@ -128,16 +178,20 @@ class _Shared:
     tallying: asyncio.Task[Tally]
 
 
+def _part_of(call: Listing) -> tuple[BodyStore, int, int, int]:
+    return call.store, call.lister, call.piece, call.pieces
+
+
 class Listings:
     """Answers `Listing`. Cells that ask at about the same time share one."""
 
     def __init__(self, site: Site) -> None:
         self._site = site
-        self._shared: dict[tuple[BodyStore, int], _Shared] = {}
+        self._shared: dict[tuple[BodyStore, int, int, int], _Shared] = {}
 
-    async def answer(self, call: Listing) -> tuple[int, list[bytearray]]:
+    async def answer(self, call: Listing) -> Part:
         """A listing that is under way is waited for, unless it is slower than this call asks."""
-        part = call.store, call.lister
+        part = _part_of(call)
         while True:
             shared = self._shared.get(part)
             if shared and not shared.tallying.done() and shared.call.busy < call.busy:
@@ -154,8 +208,8 @@ class Listings:
                 shared.tallying.result()
 
     def _begin(self, call: Listing) -> _Shared:
-        site, part = self._site, (call.store, call.lister)
-        tallying = site.tasks.spawn(_tally(site, site.stores.cells[call.lister], call.store, call.low, call.busy))
+        site, part, cell = self._site, _part_of(call), self._site.stores.cells[call.lister]
+        tallying = site.tasks.spawn(_tally(site, cell, call.store, call.low, call.busy, call.piece, call.pieces))
         shared = self._shared[part] = _Shared(call, max(site.journal.tip.last, call.after), tallying)
 
         def let_go() -> None:

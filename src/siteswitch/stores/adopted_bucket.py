@@ -103,9 +103,9 @@ class ExactBucket:
                 return page
             cursor = {"continuation-token": token}
 
-    async def answer_after(self, start: str, after: str) -> bytes:
+    async def answer_after(self, start: str, after: str, most: int = _PAGE) -> bytes:
         """The first answer that `page_after` would get, for a caller that has a quicker way to read most."""
-        return await self._listing(start, _PAGE, {"start-after": self._prefix + after} if after else {})
+        return await self._listing(start, most, {"start-after": self._prefix + after} if after else {})
 
     async def page_in(self, answer: bytes, start: str, after: str) -> list[Listed]:
         page, token = self._parse(answer)

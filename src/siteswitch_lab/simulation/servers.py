@@ -51,7 +51,7 @@ class Remote:
     """No simulated store adopts an application's tables."""
     get_nearest = skim_part = None
     """Nor has any more than one replica."""
-    sightings = list_tokens = None
+    sightings = list_tokens = listed = None
     """Nor does a listing give more than names."""
     favour = None
     """Nor has any connections to spare."""

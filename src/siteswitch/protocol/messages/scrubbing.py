@@ -32,6 +32,9 @@ class Listing(Call[tuple[int, list[bytearray]]]):
     """The listing must have begun after this entry of the journal."""
     busy: float = math.inf
     """See `scrub/pace.py`."""
+    piece: int = 0
+    pieces: int = 1
+    """A part that is late is also asked for in pieces, of other auditors."""
 
 
 class Coverage(Struct, frozen=True):

@@ -32,10 +32,10 @@ from siteswitch.stores.s3 import forks as s3_forks
 from siteswitch.stores.s3 import listing as s3_listing
 from siteswitch.stores.s3.resolver import Ration
 from siteswitch.stores.s3.size_limit import PART_BYTES, SizeLimit
-from siteswitch.stores.s3.skimming import Skimmers, Tokens, tokens_of
+from siteswitch.stores.s3.skimming import Skimmers, Tokens, Traits, skim, tokens_of
 from siteswitch.stores.s3.small import SmallObjects
 from siteswitch.stores.s3.throttling import patiently
-from siteswitch.stores.stamps import Sightings
+from siteswitch.stores.stamps import Sightings, stamp_of
 
 Answer = TypeVar("Answer")
 _Found = tuple[bytes | AsyncIterator[bytes] | None, str | None]
@@ -101,7 +101,7 @@ class S3Bodies:
         self._large_digests = asyncio.Semaphore(_LARGE_READS_AT_ONCE)
         self._small = SmallObjects(config)
         self._size_limit = SizeLimit(config, f"{s3_checks.RESERVED}-absent")
-        self.sightings = Sightings()
+        self.sightings, self._finder = Sightings(), s3_listing.Finder()
         self._authority = Authority(config.ca_file)
         self._opened: tuple[str | None, Endpoints[S3Store]] | None = None
         self._trials: set[tuple[str, str | None]] = set()
@@ -256,7 +256,7 @@ class S3Bodies:
             await self.ownership.vet(self.owner)
             asked = PREFIX, after if after != PREFIX else ""
             if not (page := await skimmers.tokens_in(answer := await self._exact.answer_after(*asked))):
-                page = tokens_of({one.name: (one.size, one.etag) for one in await self._exact.page_in(answer, *asked)})
+                page = tokens_of(await self._parsed(answer, *asked))
             # The cursor must only move on, or the folder's own marker would be listed for ever.
             return page if next(iter(page), after) > after else {name: page[name] for name in page if name > after}
 
@@ -264,6 +264,23 @@ class S3Bodies:
             await s3_listing.in_ranges(
                 partial(headway.step, page_after), lambda page: take([*filter(None, page.values())])
             )
+
+    async def listed(
+        self, objects: Sequence[ObjectId], rest: Callable[[int], Awaitable[None]]
+    ) -> list[tuple[int, bytes] | None]:
+        """Each one's size and stamp by the listing, or None. It lists little else if their keys are neighbours."""
+        names, headway = [name_of(object_) for object_ in objects], Headway()
+
+        async def page_after(after: str, most: int) -> Traits:
+            await self.ownership.vet(self.owner)
+            answer = await self._exact.answer_after(PREFIX, after, most)
+            return skim(answer) or await self._parsed(answer, PREFIX, after)
+
+        found = await self._finder.find(names, partial(headway.step, page_after), rest)
+        return [(one[0], stamp_of(one[1])) if (one := found.get(name)) else None for name in names]
+
+    async def _parsed(self, answer: bytes, start: str, after: str) -> Traits:
+        return {one.name: (one.size, one.etag) for one in await self._exact.page_in(answer, start, after)}
 
     async def beacon(self, name: str = "") -> Version:
         await self.ownership.vet(self.owner)

@@ -7,7 +7,8 @@ library lists only the harness's own prefix, and a slower client lists the rest 
 import asyncio
 import contextlib
 import math
-from collections.abc import Awaitable, Callable
+from bisect import bisect_right
+from collections.abc import Awaitable, Callable, Iterable
 from datetime import UTC, datetime
 from os.path import commonprefix
 from typing import TypeVar
@@ -18,6 +19,7 @@ from obstore.store import S3Store
 
 from siteswitch.runtime import clock
 from siteswitch.runtime.tasks import Signal, together
+from siteswitch.runtime.window import Window
 from siteswitch.stores.adopted_bucket import ExactBucket, Listed, is_regular
 from siteswitch.stores.object_names import PREFIX, object_of
 
@@ -31,6 +33,7 @@ _QUEUING = 1.8
 """A store whose pages take so many times their best has no use for more requests, and its readers wait behind them."""
 _RELEARNT_AFTER = 20
 """Pages that stay slow while the fewest are asked for are not queuing behind ours. They may be on a cold disk."""
+_SPARE_SHARE, _SPARE_NAMES = 1.05, 8
 
 
 async def next_page(store: S3Store, exact: ExactBucket, after: str) -> tuple[str, list[str]]:
@@ -102,6 +105,41 @@ async def in_ranges(
                 changed.notify()
 
     await together(work() for _ in range(int(_MOST_AT_ONCE)))
+
+
+class Finder:
+    """Finds given names by listing only where they lie. Callers take turns, as many at once as the store gains from."""
+
+    def __init__(self) -> None:
+        self._width = _Width()
+        self._turns = Window(self._width.limit)
+
+    async def find(
+        self,
+        names: Iterable[str],
+        page_after: Callable[[str, int], Awaitable[dict[str, T]]],
+        rest: Callable[[int], Awaitable[None]],
+    ) -> dict[str, T]:
+        """What the listing says of each, if it has it. `rest` is told the size of each page."""
+        wanted, found = sorted(names), dict[str, T]()
+        after, passed, listed = "", 0, 0
+        await self._turns.acquire(1)
+        try:
+            while passed < len(wanted):
+                # Other versions and other people's objects lie among them, so it asks for as many as have so far.
+                most = round(_SPARE_SHARE * (len(wanted) - passed) * (listed + 1) / (passed + 1)) + _SPARE_NAMES
+                asking = page_after(after := max(after, wanted[passed][:-1]), min(most, PAGE))
+                page = await (self._width.timed(asking) if most >= PAGE else asking)
+                self._turns.limit = self._width.limit
+                if (last := next(reversed(page), "")) <= after:
+                    break
+                reached = bisect_right(wanted, last, passed)
+                found |= {name: page[name] for name in wanted[passed:reached] if name in page}
+                after, passed, listed = last, reached, listed + len(page)
+                await rest(len(page))
+        finally:
+            self._turns.release(1)
+        return found
 
 
 async def _our_page(store: S3Store, exact: ExactBucket, after: str) -> "dict[str, obstore.ObjectMeta]":

@@ -11,6 +11,8 @@ from siteswitch.stores.cassandra.timestamps import PLAIN, removal_above
 from siteswitch.stores.object_names import name_of
 
 _PAGE = 200
+_SPREAD = 0x9E3779B1
+"""It spreads versions evenly over a range, which parts then divide."""
 
 
 def _true_time() -> float:
@@ -56,7 +58,7 @@ class MemoryBlobs:
 
     async def scan_part(self, part: int, parts: int, after: str) -> AsyncIterator[tuple[str, list[ObjectId | str]]]:
         def is_next(object_: ObjectId) -> bool:
-            return object_[1] % parts == part and name_of(object_) > after
+            return (object_[1] * _SPREAD % 2**32 * parts) >> 32 == part and name_of(object_) > after
 
         while page := sorted(filter(is_next, self.objects), key=name_of)[:_PAGE]:
             after = name_of(page[-1])

@@ -1,0 +1,135 @@
+"""A failover's comparison of the stores goes on from where it was, and does not wait for a slow auditor."""
+
+import asyncio
+
+import pytest
+from test_vanished_bodies import is_verified, lines, many, no_walk, offences, written
+
+from siteswitch.payload import Payload
+from siteswitch.protocol.operations import Failover
+from siteswitch.scrub import bodies, walk
+from siteswitch.scrub.scrubber import Scrubber
+from siteswitch_lab.simulation.layout import Layout
+from siteswitch_lab.simulation.servers import Remote
+from siteswitch_lab.simulation.stores import bodies as memory_bodies
+
+FILES, PAGE, PAGE_S = 900, 10, 1.0
+"""With 20 pages at once, five rounds of them compare all."""
+asked = []
+"""Each simulation is a forked process, with a list of its own."""
+
+
+@pytest.fixture
+def buckets(monkeypatch):
+    """Has the blob stores show where given bodies lie, as a bucket does, and notes each that they are asked about."""
+
+    async def listed(store, wanted, rest):
+        asked.extend(wanted)
+        await asyncio.sleep(PAGE_S * (1 + wanted[0][1] % 3))  # So pages end out of their order.
+        held = store._server.store.objects
+        return [(held[object_].size, b"") if object_ in held else None for object_ in wanted]
+
+    def of_blobs(store):
+        return listed.__get__(store) if store._server.role == "blobs" else None
+
+    monkeypatch.setattr(Remote, "listed", property(of_blobs))
+    monkeypatch.setattr(Scrubber, "read_slowly", no_walk)
+    monkeypatch.setattr(walk, "_PAGE", PAGE)
+    monkeypatch.setattr(bodies, "_STRETCH_S", 1.5)
+
+
+async def until_asked(count):
+    async with asyncio.timeout(30):
+        while len(asked) < count:
+            await asyncio.sleep(0.01)
+
+
+async def interrupt(world, clients, faults, operator, victim, after):
+    faults.loses_data = True
+    objects, west = await written(clients, many("blobs", FILES)), world.storage.sites["west"].bodies["blobs"]
+    with faults.stopped("east"):
+        west.lose(lost := objects[::7])
+        failover = await operator.order(Failover("west"))
+        await until_asked(after)
+        world.kill(victim)
+        world.start(victim)
+        assert await is_verified(world, failover, 40)
+        assert lines(world, "west", failover.id).keys() == {key for key, _ in lost}
+    assert set(asked) == set(objects)
+    assert FILES < len(asked) <= FILES + 30 * PAGE, "only the stretch in hand is done again"
+
+
+@pytest.mark.parametrize("after", [FILES // 2, FILES - 5 * PAGE])
+@pytest.mark.parametrize("victim", ["west-auditor-0", "west-controller-0"])
+def test_a_death_costs_one_stretch_and_hides_no_loss(buckets, victim, after):
+    assert offences(interrupt, Layout(auditors=2), victim=victim, after=after) == []
+
+
+async def go_backwards(world, clients, faults, operator):
+    faults.loses_data = True
+    objects, west = await written(clients, many("blobs", FILES)), world.storage.sites["west"]
+    with faults.stopped("east"):
+        failover = await operator.order(Failover("west"))
+        await until_asked(FILES // 2)
+        west.bodies["blobs"].lose(objects[:1])
+        await west.rows[0].rewind("blobs", (await west.rows[0].record()).mark("blobs"), world.state().opened)
+        assert await is_verified(world, failover, 40)
+        assert lines(world, "west", failover.id).keys() == {objects[0][0]}
+
+
+def test_a_store_that_goes_backwards_is_compared_from_the_start(buckets):
+    assert offences(go_backwards) == []
+
+
+async def spoil_the_last(world, clients, faults, operator):
+    faults.loses_data = True
+    objects, west = await written(clients, many("blobs", FILES)), world.storage.sites["west"].bodies["blobs"]
+    with faults.stopped("east"):
+        spoiled = {object_: Payload(bytes(west.objects[object_].size)) for object_ in objects[140:]}
+        west.lose(list(spoiled))
+        west.objects |= spoiled
+        failover = await operator.order(Failover("west"))
+        assert await is_verified(world, failover, 40)
+        assert lines(world, "west", failover.id).keys() == {key for key, _ in spoiled}
+
+
+def test_everything_is_read_when_a_later_stretchs_sample_fails(buckets):
+    assert offences(spoil_the_last) == []
+
+
+async def list_slowly(world, clients, faults, operator, slow):
+    faults.loses_data = True
+    objects, west, listed = await written(clients, many("content", 800)), world.storage.sites["west"].content, []
+    scan_part, digests, read = west.scan_part, west.digests, []
+
+    async def counting(*part):
+        async for cursor, page in scan_part(*part):
+            listed.extend(page)
+            yield cursor, page
+            return
+
+    async def reading(wanted):
+        read.extend(wanted)
+        return await digests(wanted)
+
+    async def slowly(label):
+        if label == "bodies.scan":
+            await asyncio.sleep(5 if world.loop.current.name in slow else 0.2)
+
+    with faults.stopped("east"):
+        west.lose(lost := objects[::40])
+        west.scan_part, west.digests, world.storage.weather.hold = counting, reading, slowly
+        failover = await operator.order(Failover("west"))
+        assert await is_verified(world, failover, 20 if len(slow) < 2 else 60)  # A slow one would take over 200 s.
+        world.storage.weather.hold = None
+        assert lines(world, "west", failover.id).keys() == {key for key, _ in lost}
+    assert len(listed) < (1 + len(slow) / 8) * len(objects), "all cells share each piece"
+    assert len(read) <= len(lost) + 8 * 3, "the pieces make up the part, so only the sample and the losses are read"
+
+
+@pytest.mark.parametrize("slow", [[], ["west-auditor-2"], ["west-auditor-7"], ["west-auditor-0", "west-auditor-5"]])
+def test_a_slow_auditors_part_of_a_shared_store_is_listed_by_others(monkeypatch, slow):
+    monkeypatch.setattr(Scrubber, "read_slowly", no_walk)
+    monkeypatch.setattr(memory_bodies, "_PAGE", 5)
+    monkeypatch.setattr("siteswitch.scrub.compare._LEAST_SAMPLE", 2)
+    assert offences(list_slowly, Layout(shards=8, auditors=8), slow=slow) == []
