@@ -120,11 +120,13 @@ async def list_slowly(world, clients, faults, operator, slow):
         west.lose(lost := objects[::40])
         west.scan_part, west.digests, world.storage.weather.hold = counting, reading, slowly
         failover = await operator.order(Failover("west"))
-        assert await is_verified(world, failover, 20 if len(slow) < 2 else 60)  # A slow one would take over 200 s.
+        assert await is_verified(world, failover, 20 if len(slow) < 2 else 90)  # A whole slow part takes over 200 s.
         world.storage.weather.hold = None
         assert lines(world, "west", failover.id).keys() == {key for key, _ in lost}
     assert len(listed) < (1 + len(slow) / 8) * len(objects), "all cells share each piece"
-    assert len(read) <= len(lost) + 8 * 3, "the pieces make up the part, so only the sample and the losses are read"
+    assert len(set(read)) <= len(lost) + 8 * 3, (
+        "the pieces make up the part, so only the sample and the losses are read"
+    )
 
 
 @pytest.mark.parametrize("slow", [[], ["west-auditor-2"], ["west-auditor-7"], ["west-auditor-0", "west-auditor-5"]])

@@ -20,6 +20,7 @@ from siteswitch.stores.base import Busy, Unreadable
 from siteswitch.stores.s3 import bodies as s3
 from siteswitch.stores.s3 import listing as s3_listing
 from siteswitch.stores.s3.bodies import S3Bodies
+from siteswitch.stores.stamps import stamp_in
 from siteswitch.stores.tokens import NAME_BYTES, name_token, stamped_token
 from siteswitch_lab.http import put_to_s3
 
@@ -100,6 +101,22 @@ async def test_no_foreign_name_stops_a_scan_or_hides_an_object_of_ours(make_lab,
     )
     assert (before, [stamped_token(key_hash(object_[0]), 1, size, stamp)], after) == (None, stamped, None)
     await store.close()
+
+
+async def test_a_listing_shows_given_bodies_wherever_their_names_sort(config, kind):
+    names = ["a", "a b", "a-b", "a.b", "a/b", "É (1).png", "東京", "~", "a" * 199, "a" * 201, "é" * 127]
+    objects = sorted(((kind, name), version) for name in names for version in (9, 10))
+    stored = {object_: Payload(os.urandom(10 + number)) for number, object_ in enumerate(objects) if number % 3}
+    async with closing(S3Bodies(config)) as store:
+        store.sightings.take()
+        for object_, payload in stored.items():
+            await store.put(object_, payload)
+        await store.digests(list(stored))
+        records = store.sightings.take()
+        listed = await store.listed(objects, lambda _: asyncio.sleep(0))
+    assert listed == [
+        (stored[o].size, stamp_in(records[o], stored[o].digest)) if o in stored else None for o in objects
+    ]
 
 
 @asynccontextmanager

@@ -309,12 +309,12 @@ async def compare_names(job: Job, store: BodyStore, cursor: str, on_damage: OnDa
     """It can resume after each stretch or each round of a listing, and anywhere once it is reading everything."""
     while not cursor.startswith(_READING):
         one: _Pass
-        if cursor.startswith(_AFTER) or (not cursor and job.is_hurried and can_follow_rows(job.site, job.cell, store)):
+        if job.is_hurried and can_follow_rows(job.site, job.cell, store) and not cursor.isdigit():
             one = stretch = _Stretch(job, store, on_damage, progress := await _resumed(job, store, cursor))
             reached = _AFTER + json.encode(progress).decode() if await stretch.run() else None
         else:
             one = round_ = _Round(job, store, on_damage, _begun(job, store))
-            reached = str(high) if (high := await round_.run(int(cursor or 0))) < RANGES else None
+            reached = str(high) if (high := await round_.run(int(cursor) if cursor.isdigit() else 0)) < RANGES else None
         if not one.believed:
             log.warning("the %s of %s list bodies that they lack, so all are read", store, shard_name(job.cell.index))
             reached = _READING
