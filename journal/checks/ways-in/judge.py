@@ -31,11 +31,10 @@ def judge(lines):
     for move in moves:
         reigns.append((writer, since, move["began"]))
         writer, since = move["answer"].get("writer") or writer, move["ended"]
-        hold(
-            "B3 a failover is complete within 5 minutes",
-            move["words"][0] == "switch" or (move["answer"].get("complete") and move["ended"] - move["began"] < 300),
-            move,
-        )
+        if move["words"][0] != "switch":
+            is_true = move["answer"].get("complete") is ("--confirm-down" not in move["words"])
+            hold("B3 a report is complete if two places answer", is_true, move)
+            hold("B3 a failover ends within 5 minutes", move["ended"] - move["began"] < 300, move)
     reigns.append((writer, since, math.inf))
 
     def writer_during(line):

@@ -1,6 +1,7 @@
-"""Records clients of both gateways and of Django under faults: `record.py FOLDER SCENE [ha] [NAME=JSON]...`.
+"""Records clients of both gateways and of Django under faults: `record.py FOLDER SCENE [WORD]...`.
 
-The scenes are in scenes.py. NAME=JSON is an option of `Lab.up`. `judge.py FOLDER` holds the record to the promises.
+The scenes are in scenes.py. A word is `ha`, `names`, or NAME=JSON for an option of `Lab.up`. With `store_tls=true` the
+gateways' clients use TLS too. `judge.py FOLDER` holds the record to the promises.
 """
 
 import contextlib
@@ -23,6 +24,7 @@ from urllib.parse import quote
 os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
 
 import boto3
+import names
 import psycopg
 import scenes
 import tomli_w
@@ -82,7 +84,8 @@ class Shop:
         self.ids, self.local = itertools.count(), threading.local()
         self.transfers, self.items, self.documents, self.files = [], [], [], []
         self.hosts = {site: lab.nodes(site, "web")[0].host for site in SITES}
-        self.paths, self.began = {}, now()
+        self.paths, self.began, self.folder = {}, now(), folder
+        self.tls = configs.rows_tls(lab.folder)
         self.configure()
 
     def configure(self):
@@ -135,6 +138,10 @@ class Shop:
             "SITESWITCH_SITE": site,
         }
         ports = [f"--sql={host}:6432", f"--s3={host}:9000", f"--http={host}:7600", *self.gateway_options]
+        if self.tls:
+            ports += [f"--cert-file={self.lab.folder.cert_file}", f"--key-file={self.lab.folder.key_file}"]
+            environment |= {f"PG{name.upper()}": value for name, value in self.tls.items()}
+            environment["REDIS_URL"] = f"rediss{environment['REDIS_URL'][5:]}?ssl_ca_certs={self.lab.folder.ca_file}"
         for name, words, env in (
             ("gateway", ["siteswitch", "-c", self.paths[site], "gateway", f"--site={site}", *ports], None),
             (
@@ -152,8 +159,8 @@ class Shop:
 
     gateway_options = os.environ.get("GATEWAY_OPTIONS", "").split()
 
-    def signal(self, site, number, names=("gateway", "django")):
-        for name in names:
+    def signal(self, site, number, programs=("gateway", "django")):
+        for name in programs:
             if process := self.processes.get((site, name)):
                 os.killpg(process.pid, number)
                 if number == signal.SIGKILL:
@@ -167,6 +174,9 @@ class Shop:
         sites = [site for site in targets if site in SITES]
         for site in sites if verb == "kill" else ():
             self.signal(site, signal.SIGSTOP)
+            (self.folder / f"down-{site}").touch()  # Its name servers go with it.
+        for site in sites if verb == "start" else ():
+            (self.folder / f"down-{site}").unlink(missing_ok=True)
         getattr(self.lab, verb)(*targets)
         for site in sites:
             if verb in numbers:
@@ -251,6 +261,7 @@ class Shop:
                     password="secret",
                     autocommit=True,
                     connect_timeout=3,
+                    **self.tls,
                 )
             if block := len(statements) > 1:
                 held[site].execute(f"BEGIN ISOLATION LEVEL {random.choice(['READ COMMITTED', 'REPEATABLE READ'])}")
@@ -448,8 +459,9 @@ class Shop:
             "aws_secret_access_key": os.environ["SHOP_KEY"],
             "region_name": "us-east-1",
         }
+        scheme, keys["verify"] = "https" if self.tls else "http", self.tls.get("sslrootcert")
         self.buckets = {
-            site: boto3.client("s3", endpoint_url=f"http://{self.hosts[site]}:9000", config=config, **keys)
+            site: boto3.client("s3", endpoint_url=f"{scheme}://{self.hosts[site]}:9000", config=config, **keys)
             for site in SITES
         }
         jobs = [(self.balance, site) for site in SITES] + [(self.hot_file,), (self.swap,)] * 3 + [(self.truncate,)]
@@ -487,7 +499,9 @@ if __name__ == "__main__":
     folder, scene, *rest = Path(sys.argv[1]), *sys.argv[2:]
     options = {"web": 1, "content": False, "size": "ha" if "ha" in rest else "small"}
     options |= {name: json.loads(value) for name, value in (word.split("=") for word in rest if "=" in word)}
-    folder.mkdir(parents=True)
+    folder.mkdir(parents=True, exist_ok=True)
+    if "names" in rest:
+        names.use(folder)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     with Lab.up(folder / "lab", **options) as lab:
         shop = Shop(lab, folder)

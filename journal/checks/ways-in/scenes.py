@@ -119,6 +119,23 @@ def troubled(shop):
         time.sleep(6)
 
 
+def bounced(shop):
+    """Large puts go bare in a stall, and the writer loses power. It is back after the failover, and then during it."""
+    for back_s in (None, 1.0):
+        old = shop.writer
+        new = shop.other(old)
+        shop.fault("stall", "blobs")
+        time.sleep(5)
+        shop.fault("kill", old)
+        shop.fault("unstall", "blobs")
+        if back_s:
+            (timer := threading.Timer(back_s, shop.fault, ["start", old])).start()
+        failover(shop, new)
+        timer.join() if back_s else shop.fault("start", old)
+        rejoin(shop, old)
+    switch(shop, shop.other(shop.writer))
+
+
 def restored(shop):
     """Each database and the standby's blob store go back to a backup under load, with moves in between."""
     stores = ("west-rows-0", "west-blobs-0", "east-rows-0")
