@@ -1,6 +1,9 @@
 """Adopted tables and buckets come along to a new site."""
 
+import json
 import runpy
+import subprocess
+import sys
 from pathlib import Path
 
 import obstore
@@ -17,7 +20,7 @@ ADOPT = '\n[adopt]\ntables = ["authors", "notes"]\nbuckets.media = { site = "eas
 ROWS = "SELECT t::text FROM notes t UNION ALL SELECT t::text FROM authors t ORDER BY 1"
 
 
-async def test_a_new_site_is_filled_takes_the_standbys_seat_and_then_the_writes(app):
+async def test_a_new_site_is_filled_takes_the_standbys_seat_and_then_the_writes(app, tmp_path):
     lab = app.lab
     runpy.run_path(str(Path(__file__).parents[2] / "examples/django_site/on_lab.py"))["_make_bucket"](lab)
     blobs = replace(lab.config().places["east"].blobs, bucket="uploads")
@@ -43,6 +46,13 @@ async def test_a_new_site_is_filled_takes_the_standbys_seat_and_then_the_writes(
     async def north_is_ready():
         return lab.run("status")[1]["sites"]["north"]["ready"]
 
+    def migrate():
+        """With a tool that leaves a trace and never connects, so that it is stopped at the standby."""
+        command = [sys.executable, "-m", "siteswitch", "-c", app.path, "--json", "migrate", "touch", tmp_path / "ran"]
+        answer = json.loads(subprocess.run(command, capture_output=True).stdout)
+        return answer["outcome"], answer["reason"].partition(",")[0], (tmp_path / "ran").exists()
+
+    assert migrate() == ("refused", "north is a guest", False)
     await app.until(north_lacks_only_the_tables, 120)
     assert "north is not ready" in app.must_refuse("place", "replace", "west", "--with", "north")
     await app.write("INSERT INTO authors (name) VALUES ('bob'); UPDATE notes SET words = 'edited' WHERE id = 1002")
@@ -50,7 +60,9 @@ async def test_a_new_site_is_filled_takes_the_standbys_seat_and_then_the_writes(
     await app.until(north_is_ready, 120)
     await app.write("DELETE FROM notes WHERE id = 1003")
     app.must("place", "replace", "west", "--with", "north")
+    assert migrate() == ("refused", "west is a guest", False)
     app.must("place", "remove", "west")
+    assert migrate()[::2] == ("needs_attention", True)
     await app.write("INSERT INTO notes (author, words) VALUES (1, 'under the new key')")
 
     expected = await app.rows("east", ROWS)
