@@ -55,9 +55,12 @@ def use(folder):
         os.execve(sys.executable, [sys.executable, *sys.argv], os.environ | {"LD_PRELOAD": str(library)})
     plain, issue = configs._config, trustme.CA.issue_cert
 
-    def with_names(*arguments):
-        table = plain(*arguments)
+    def with_names(lab, home, reader=None):
+        table = plain(lab, home, reader)
         places = {place: _named(own, place) for place, own in table["places"].items()}
+        for site in lab.plan.sites if lab.plan.options.replication == "stores" else ():
+            if site != home:  # PostgreSQL subscribes with that URL, and lacks the library.
+                places[site]["rows"] = table["places"][site]["rows"]
         return table | {"private_network": True, "places": places}
 
     configs._config = with_names
