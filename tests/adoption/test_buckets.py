@@ -208,6 +208,7 @@ async def test_an_archived_object_is_named_and_neither_it_nor_an_odd_header_hold
     assert result["buckets"]["media"]["copied"] == 1
     app.path.write_text(direct)
     assert restored["buckets"]["media"]["copied"] == 1
+    assert app.must("adopt")["buckets"]["media"]["copied"] == 0  # Only the proxy gave that header. No date has changed.
     async with app.guard(app.standby) as opened:
         found = await opened.get("media", "résumé +.pdf")
     assert found.body.read().decode() == "résumé +.pdf"

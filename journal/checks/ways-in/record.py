@@ -85,7 +85,8 @@ class Shop:
         self.transfers, self.items, self.documents, self.files = [], [], [], []
         self.hosts = {site: lab.nodes(site, "web")[0].host for site in SITES}
         self.paths, self.began, self.folder = {}, now(), folder
-        self.tls = configs.rows_tls(lab.folder)
+        self.tls, self.awake = configs.rows_tls(lab.folder), threading.Event()
+        self.awake.set()
         self.configure()
 
     def configure(self):
@@ -471,7 +472,7 @@ class Shop:
             jobs += [(self.new_file, way)] * 2 + [(self.read_file, way)] * 2
 
         def repeat(job, *arguments):
-            while not self.stop.is_set():
+            while not self.stop.is_set() and (job == self.balance or self.awake.wait()):
                 job(*arguments)
 
         threads = [threading.Thread(target=repeat, args=job, daemon=True) for job in jobs]

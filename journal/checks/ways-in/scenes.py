@@ -136,6 +136,29 @@ def bounced(shop):
     switch(shop, shop.other(shop.writer))
 
 
+def rested(shop):
+    """Each move and each fault comes after the deployment has had nothing to do, and the load is back at once."""
+    for verb, role in (("switch", ""), ("kill", ""), ("kill", "rows"), ("pause", "scribe"), ("cut", "")):
+        old = shop.writer
+        new = shop.other(old)
+        shop.awake.clear()
+        time.sleep(9)
+        threading.Timer(random.uniform(0, 0.5), shop.awake.set).start()
+        if role:
+            shop.fault(verb, name := shop.lab.nodes(old, role)[0].name)
+            time.sleep(2)
+            shop.fault("start" if verb == "kill" else "resume", name)
+            time.sleep(6)
+        elif verb == "switch":
+            switch(shop, new)
+        else:
+            for targets in [(old,)] if verb == "kill" else [(old, new), (old, "witness")]:
+                shop.fault(verb, *targets)
+            failover(shop, new)
+            shop.fault(*(("start", old) if verb == "kill" else ("heal",)))
+            rejoin(shop, old)
+
+
 def restored(shop):
     """Each database and the standby's blob store go back to a backup under load, with moves in between."""
     stores = ("west-rows-0", "west-blobs-0", "east-rows-0")
