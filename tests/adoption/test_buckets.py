@@ -221,6 +221,23 @@ async def test_an_archived_object_is_named_and_neither_it_nor_an_odd_header_hold
     assert given_back["Content-Disposition"] == 'attachment; filename="r%C3%A9sum%C3%A9.pdf"'
 
 
+async def test_an_unfinished_adoption_follows_a_header_that_has_vanished(app, config, bucket):
+    for name in ("cold.txt", "plain.pdf"):
+        await obstore.put_async(bucket, name, name.encode(), attributes={"Content-Type": "text/plain"})
+    direct = app.path.read_text()
+    with ThreadingHTTPServer(("127.0.0.1", 0), OtherStore) as other:
+        other.store = config.endpoints[0].removeprefix("http://")
+        other.archived, other.dispositions = "/uploads/cold.txt", []
+        Thread(target=other.serve_forever, daemon=True).start()
+        app.path.write_text(direct.replace(other.store, f"127.0.0.1:{other.server_port}"))
+        assert app.must("adopt", outcome="needs_attention")["buckets"]["media"]["copied"] == 1
+        other.shutdown()
+    app.path.write_text(direct)
+    assert app.must("adopt")["buckets"]["media"]["copied"] == 2
+    async with app.guard(app.standby) as opened:
+        assert (await opened.get("media", "plain.pdf")).headers == {"Content-Type": "text/plain"}
+
+
 async def test_objects_with_odd_names_are_adopted_under_exactly_those_names(app, config):
     signer = {"region": config.region, "key": config.access_key.reveal(), "secret": config.secret_key.reveal()}
     objects = {name: name.encode() for name in ("odd.txt/", "x//y", "x/y", "x/../z", "100% a+b\n")}
