@@ -32,6 +32,7 @@ from siteswitch.replication.source import Sender
 from siteswitch.replication.trust import body_stores
 from siteswitch.replication.trust.watermarks import marks_at
 from siteswitch.runtime import clock
+from siteswitch.runtime.rest import BEAT_S, CHORE_S
 from siteswitch.runtime.retry import repeat
 from siteswitch.scrub.copy import full_copy
 from siteswitch.scrub.scrubber import Scrubber
@@ -62,6 +63,8 @@ class _Duty:
     """It would only slow a switch."""
     follows: Sequence[int] = ()
     """The cells whose records it reads from the journal."""
+    beat_s: float = CHORE_S
+    """Between its rounds at rest, or 0 if it keeps its pace."""
 
 
 class _Other:
@@ -98,7 +101,7 @@ def _of_cell(site: Site, cell: Cell, publisher: upkeep.Publisher, scrubber: Scru
     seals_puts = cell.index and site.config.has_parcels  # The first shard's keys are the site's too.
     return [
         _Duty(f"removing old revisions in {shard}", partial(upkeep.retire, site, cell.index), 0.5),
-        _Duty(f"watching the database of {shard}", partial(publisher.watch, cell), 0.1),
+        _Duty(f"watching the database of {shard}", partial(publisher.watch, cell), 0.1, beat_s=0),
         _Duty(f"keeping up the replication of {shard}", partial(upkeep.replicate, site, cell.index), 2)
         if site.config.replication.is_by_store("rows")
         else _Duty(f"unsubscribing {shard}", partial(upkeep.end_replication, site, cell.index), 2, while_fenced=True),
@@ -123,11 +126,12 @@ def _of_cell(site: Site, cell: Cell, publisher: upkeep.Publisher, scrubber: Scru
 
 def _of_site(site: Site, publisher: upkeep.Publisher) -> list[_Duty]:
     return [
-        _Duty("watching the cache", publisher.watch_caches, 0.1),
+        _Duty("watching the cache", publisher.watch_caches, 0.1, beat_s=BEAT_S),
         _Duty("installing the shared stores", partial(upkeep.install_shared, site), 2, while_fenced=True),
         _Duty("recording the stores' owner", partial(claim_stores, site), 2, while_fenced=True),
         _Duty("sharing the sealing keys", partial(share_keys, site), 2),
-        *(_Duty(*duty) for duty in tables.duties(site)),
+        # An application changes its tables without the journal's knowledge.
+        *(_Duty(*duty, beat_s=0 if site.config.adopt.tables else CHORE_S) for duty in tables.duties(site)),
     ]
 
 
@@ -159,7 +163,8 @@ class Auditor:
         site, publisher, cells = self._site, upkeep.Publisher(self._site), len(self._site.stores.cells)
         for cell in site.stores.cells:
             for store, body_watch in self._watches[cell.index].items():
-                yield cell.index, _Duty(f"watching the {store} of {shard_name(cell.index)}", body_watch.run, 0.2)
+                name = f"watching the {store} of {shard_name(cell.index)}"
+                yield cell.index, _Duty(name, body_watch.run, 0.2, beat_s=0)
             if are_left_to_auditors(site):
                 name = f"counting the rows that list keys in {shard_name(cell.index)}"
                 yield cell.index, _Duty(name, self._listers[cell.index].run, 1, follows=[cell.index])
@@ -168,16 +173,17 @@ class Auditor:
                 for lane, n in product(LANES, range(site.config.slices))
             ]
             self._lanes += lanes
-            duties = [_Duty(lane.name, lane.run, 0.1, follows=[cell.index]) for lane in lanes]
+            duties = [_Duty(lane.name, lane.run, 0.1, follows=[cell.index], beat_s=0) for lane in lanes]
             duties += _of_cell(site, cell, publisher, self._scrubber)
             yield from ((number * cells + cell.index, duty) for number, duty in enumerate(duties))
         for index in range(caches := len(site.stores.caches)):
             turn = index * cells // caches if site.stores.caches_by_shard else index
             name, cached = f"evicting from {cache_node_name(index)}", site.stores.cells_cached_at(index)
-            yield turn, _Duty(name, partial(run_cache_node, site, index), 0.1, follows=cached)
+            yield turn, _Duty(name, partial(run_cache_node, site, index), 0.1, follows=cached, beat_s=0)
         yield from enumerate(_of_site(site, publisher), 1)
 
     async def run(self) -> None:
+        rest = self._site.journal.rest
         try:
             self._site.journal.watch(closely=False)
             if self._site.config.carry_bytes:  # A promotion asks a far keeper about the puts that were in flight.
@@ -186,9 +192,9 @@ class Auditor:
             self._site.tasks.spawn(repeat("looking for stuck work", self._complain, _COMPLAIN_S))
             for back, other in enumerate(self._others):
                 self._site.tasks.spawn(repeat(f"calling {other.name}", partial(self._ping, back, other), 0.3))
-            self._site.tasks.spawn(repeat("recording stamps", partial(record_stamps, self._site), 0.2))
-            self._site.tasks.spawn(repeat("mending bodies", self._scrubber.mender.mend_due, 0.5))
-            await repeat("sharing duties", self._share, 0.1)
+            self._site.tasks.spawn(rest.repeat("recording stamps", partial(record_stamps, self._site), 0.2))
+            self._site.tasks.spawn(rest.repeat("mending bodies", self._scrubber.mender.mend_due, 0.5))
+            await rest.repeat("sharing duties", self._share, 0.1)
         finally:
             self._site.tasks.cancel()
 
@@ -240,7 +246,8 @@ class Auditor:
     async def _ping(self, back: int, other: _Other) -> None:
         """One whose duties could not fall to this auditor yet is taken to be at work."""
         near = back < len(self._falling_short()) + _CALLED_AHEAD
-        other.hear(await self._site.network.call(other.name, Ping(), _SILENT_S) if near else None)
+        with self._site.journal.rest.expecting():
+            other.hear(await self._site.network.call(other.name, Ping(), _SILENT_S) if near else None)
 
     def _falling_short(self) -> list[_Other]:
         """Those in a row, just before this one."""
@@ -269,4 +276,5 @@ class Auditor:
             self._running.pop(duty).cancel()
         for duty in mine:
             if duty not in self._running:
-                self._running[duty] = self._site.tasks.spawn(repeat(duty.name, duty.work, duty.pause_s))
+                loop = self._site.journal.rest.repeat(duty.name, duty.work, duty.pause_s, duty.beat_s)
+                self._running[duty] = self._site.tasks.spawn(loop)

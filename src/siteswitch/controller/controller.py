@@ -37,7 +37,7 @@ from siteswitch.protocol.versions import Version
 from siteswitch.recovery.losses.release import Releaser
 from siteswitch.recovery.report.unchecked import Reports
 from siteswitch.runtime.faults import FAULTS
-from siteswitch.runtime.retry import persist, repeat
+from siteswitch.runtime.retry import persist
 from siteswitch.scrub.scrubber import is_compared
 from siteswitch.site import Site
 from siteswitch.site.wholeness import broken_links, links_given_up
@@ -63,7 +63,7 @@ class Controller:
         self._orphans = Orphans(site, name, self._colleagues, self._survey, self._runs, self._launch)
 
     async def run(self) -> None:
-        site = self._site
+        site, repeat = self._site, self._site.journal.rest.repeat
         try:
             site.journal.watch()
             self._survey.start()
@@ -198,6 +198,7 @@ class Controller:
     def _launch(self, run: Run) -> Run:
         for id_ in [id_ for id_, other in self._runs.items() if other.operation.outcome][:-_RUNS_KEPT]:
             del self._runs[id_]
+        self._site.journal.rest.stir()
         self._runs[run.operation.id] = run
         self._note_unprotected(run.operation)
         self._site.tasks.spawn(self._conduct(run))
@@ -234,6 +235,7 @@ class Controller:
         work = self._site.tasks.spawn(hooks.around(run, carry_out))
         try:
             while not (await asyncio.wait([work], timeout=0.25))[0]:
+                self._site.journal.rest.stir()
                 with contextlib.suppress(*FAULTS):
                     await run.save()
         finally:

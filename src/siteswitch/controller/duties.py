@@ -15,7 +15,6 @@ from siteswitch.operations.run import Run, notable, site_running
 from siteswitch.protocol.messages.moves import Inquire
 from siteswitch.protocol.operations import Operation, Rehearse, Switch
 from siteswitch.runtime import clock
-from siteswitch.runtime.retry import repeat
 from siteswitch.site import Site
 
 _ASK_S, _AGAIN_S = 1.5, 0.3
@@ -28,6 +27,7 @@ class Duties:
         """For each operation whose requests have been released, when to do so again."""
 
     def start(self) -> None:
+        repeat = self._site.journal.rest.repeat
         self._site.tasks.spawn(repeat("releasing held requests", self._release_requests, 1))
         self._site.tasks.spawn(repeat("keeping jobs stopped", self._keep_jobs_stopped, _AGAIN_S))
 

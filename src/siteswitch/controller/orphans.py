@@ -18,7 +18,6 @@ from siteswitch.protocol.operations import Operation
 from siteswitch.protocol.trust import is_admitted
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
-from siteswitch.runtime.retry import repeat
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.stores.base import Casebook
@@ -50,6 +49,7 @@ class Orphans:
         """The last switch to the other site that was found to need no way back."""
 
     async def run(self) -> None:
+        repeat = self._site.journal.rest.repeat
         self._site.tasks.spawn(repeat("looking for switches to a lost site", self._end_lost_switches, 1))
         self._site.tasks.spawn(repeat("finishing a late report", self._finish_report, 1))
         await repeat("looking for orphaned operations", self._take_over, 0.3)
@@ -58,6 +58,7 @@ class Orphans:
         """Each controller waits a little longer than the one listed before it, so that they seldom race."""
         now, orphans = clock.now(), {}
         for operation in await self._unfinished():
+            self._site.journal.rest.stir()
             run, owner = self._runs.get(operation.id), operation.controller
             running = self._colleagues.runs(owner, operation.id)
             if not running and not (run and run.operation.outcome is None):

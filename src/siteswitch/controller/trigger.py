@@ -14,7 +14,7 @@ from siteswitch.protocol.messages.scribes import SetArming
 from siteswitch.protocol.operations import Failover, Operation
 from siteswitch.protocol.tips import voting
 from siteswitch.runtime import clock
-from siteswitch.runtime.retry import repeat
+from siteswitch.runtime.rest import BEAT_S
 from siteswitch.site import Site
 
 log = logging.getLogger(__name__)
@@ -32,8 +32,9 @@ class Trigger:
         self._fired = ""
 
     def start(self) -> None:
-        self._site.tasks.spawn(repeat("watching the writer", self._fire_if_due, 0.02))
-        self._site.tasks.spawn(repeat("recording the end of an arming", self._record_end, 0.2))
+        repeat = self._journal.rest.repeat
+        self._site.tasks.spawn(repeat("watching the writer", self._fire_if_due, 0.02, BEAT_S))
+        self._site.tasks.spawn(repeat("recording the end of an arming", self._record_end, 0.2, BEAT_S))
 
     def _armed(self) -> Arming | None:
         state = self._journal.state_if_known()

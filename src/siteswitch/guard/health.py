@@ -85,7 +85,7 @@ class Health:
         """Keep trying the stores from now on."""
         if not self._watching:
             self._watching = True
-            self._site.tasks.spawn(repeat("trying the stores", self._look_again, 0.5))
+            self._site.tasks.spawn(self._site.journal.rest.repeat("trying the stores", self._look_again, 0.5))
 
     async def _look_again(self) -> None:
         await self._look("write", self._cells())
@@ -122,15 +122,18 @@ class Health:
     ) -> dict[Part, list[Problem]]:
         """A write needs whatever a read does."""
         slower = max(1, len(self._cells()) / _CELLS_AT_THAT_PACE)
+        rest = self._site.journal.rest
+        stale_wait_s = _ROLL_CALL_S if rest.has_rested_within(_AGAIN_S["read"]) else 0  # At rest it tries rarely.
 
         async def at(part: Part) -> list[Problem]:
             for tried in ("read", "write") if use == "write" else ("read",):
                 latest = self._found[tried, part.name]
                 max_age_s = 0 if now else slower * (_AGAIN_S["read"] / 2 if latest.value else _AGAIN_S[tried])
-                found = await latest.get(max_age_s, first_wait_s if now else 0, first_wait_s)
+                found = await latest.get(max_age_s, first_wait_s if now else stale_wait_s, first_wait_s)
                 if found is None:
                     return [readiness.unchecked(f"{self._site.name} {part.name}", "it has yet to answer")]
                 if found:
+                    rest.stir()
                     return found
             return []
 

@@ -114,7 +114,7 @@ class _Reader:
         await asyncio.sleep(_GATHER_S)
         self.ledger = ledger = Ledger(self._start, self.cells)
         stirred_at, step_at, held = clock.now(), 0.0, None
-        async for batch in self._journal.follow(ledger, pace_s=self._pace_s):
+        async for batch in self._journal.follow(ledger, pace_s=self._pace_s, rests=True):
             if held:
                 held.note(batch.state)
                 batch.since, batch.state = held.since, held.state
@@ -122,7 +122,7 @@ class _Reader:
             now, held = clock.now(), batch
             if batch.eventful or (now - stirred_at >= _QUIET_S and batch.state and self._is_hurried()):
                 stirred_at = now
-            if now - stirred_at < _QUIET_S or now >= step_at:
+            if now - stirred_at < _QUIET_S or now >= step_at or self._journal.rest.is_resting:
                 step_at, held = now + _QUIET_STEP_S - now % _QUIET_STEP_S, None
                 yield self._split(batch, ledger)
 
@@ -174,7 +174,8 @@ class Feed:
     async def rest(self) -> None:
         """For a follower that has caught up. A step costs the stores nearly the same whatever it holds, so steps are
         few while all is well. They all end at the same beat, and so wake their process and its stores once."""
-        await self._journal.changed.until(self._is_hurried, _REST_S - clock.now() % _REST_S)
+        if not self._journal.rest.is_resting:
+            await self._journal.changed.until(self._is_hurried, _REST_S - clock.now() % _REST_S)
 
     def _is_hurried(self) -> bool:
         return self._journal.state.is_recovering or clock.now() < self._hurried_until

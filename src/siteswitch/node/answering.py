@@ -8,6 +8,7 @@ from siteswitch.config import Config
 from siteswitch.network.calls import Handler, Network
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.readiness import Describe, Probe
+from siteswitch.protocol.rest import is_routine
 from siteswitch.runtime.tasks import Tasks
 from siteswitch.site import Site
 from siteswitch.site.introspection import Introspection
@@ -27,6 +28,8 @@ def probing(handler: Handler, site: Site, name: str) -> Handler:
     prober = Prober(site, name, site.name)
 
     def handle(call: Call[Any]) -> Any:
+        if not is_routine(call):
+            site.journal.rest.stir()
         return prober.handle(call) if isinstance(call, Probe) else handler(call)
 
     return describing(declining(handle, site, name), site.config, name, site.network)

@@ -47,11 +47,12 @@ class Colleagues:
         for place in self._site.config.places.values():
             for name in place.controllers:
                 self._site.tasks.spawn(repeat(f"calling {name}", partial(self._ping, name), 0.3))
-        self._site.tasks.spawn(repeat("copying the other casebook", self._pull_if_leading, 0.3))
+        self._site.tasks.spawn(self._site.journal.rest.repeat("copying the other casebook", self._pull_if_leading, 0.3))
 
     async def _ping(self, name: str) -> None:
         asked_at = clock.now()
-        running = await self._site.network.call(name, Ping(), _SILENT_S)
+        with self._site.journal.rest.expecting():
+            running = await self._site.network.call(name, Ping(), _SILENT_S)
         if not (self.answers(name) and self.leads()):  # Nobody has tried to read the records so far.
             self._read_at = clock.now()
         self._heard[name] = asked_at, running

@@ -96,4 +96,5 @@ class Relay:
         )
         if lease := self._sublessor.lease(call, arrived_at, clock.now()):
             lease.readers = grantor.holders * len(self._site.config.places[self._site.name].relays)
+            lease.resting = self._site.journal.rest.is_resting
         return lease

@@ -5,6 +5,7 @@ import math
 import time
 
 from siteswitch.runtime import clock
+from siteswitch.runtime.rest import Rest
 
 _TICK_S = 0.02
 _LATE_S = 0.02
@@ -19,6 +20,21 @@ class Turns:
         self._was_late = False
         self._stopped_s = 0.0
         self._resumed_at = self._starved_until = -math.inf
+        self._rest, self._is_timing = Rest(), True
+        self._rest.allow(True)
+
+    def note_use(self) -> None:
+        """A client has connected, or sent a request."""
+        self._rest.stir()
+        if not self._is_timing:
+            self._is_timing, self._calm_at = True, clock.now()
+            self._late_at = self._calm_at + _TICK_S + _LATE_S
+
+    async def await_use(self) -> None:
+        """A process that no client uses has nothing to refuse, and nobody asks it whether it is starved."""
+        if self._rest.is_resting and not self._was_late:
+            self._is_timing = False
+            await self._rest.wait(math.inf)
 
     @property
     def is_starved(self) -> bool:

@@ -43,6 +43,7 @@ class Vigil:
             self._refused = self._refused + 1 if isinstance(failure, NotDelivered) else 0
             self._count(answered=not failure)
             if failure:
+                journal.rest.stir()
                 site.tasks.spawn(journal.survey())
         if not ping or ping.done():
             self._ping = site.tasks.spawn(site.network.call(state.scribe, Ping(), 2 * site.config.detection_seconds))

@@ -19,7 +19,7 @@ from siteswitch.protocol.messages.auditors import CountListers, Listed
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
-from siteswitch.runtime.retry import Headway, repeat
+from siteswitch.runtime.retry import Headway
 from siteswitch.runtime.tasks import Signal, first_to_end
 from siteswitch.site import Site
 from siteswitch.site.snapshot import Snapshot
@@ -105,7 +105,7 @@ class Listers:
         return Listed(self._older.listing(wanted), recent)
 
     async def keep_census(self) -> None:
-        await repeat("counting the rows that list keys", self._take_census, 0.2)
+        await self._site.journal.rest.repeat("counting the rows that list keys", self._take_census, 0.2)
 
     async def _take_census(self) -> None:
         """If there is none, or edits have been counted over and over since the last."""

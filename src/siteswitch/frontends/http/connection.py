@@ -92,6 +92,7 @@ class Connections:
 
     def begin_second(self) -> None:
         """Make the responses' first lines, which have the date. The answers are counted when it has ended."""
+        self.front.turns.note_use()
         second, gone_s = divmod(time.time(), 1)
         self.openings = {status: plain.opening(status, second) for status in _OUTCOMES}
         self.second_ends = time.perf_counter() + 1 - gone_s
@@ -103,6 +104,7 @@ class Connections:
             COUNTS["read", _OUTCOMES[status]].inc(count)
 
     def __call__(self) -> "Connection":
+        self.front.turns.note_use()
         return Connection(self)
 
     async def drop_the_stalled(self) -> None:

@@ -68,6 +68,7 @@ class Front(ABC):
     def limiter(self, *, write: bool) -> Places | None:
         """What counts the request, unless it is to be refused. While writes are, reads too have only a few places,
         or they would take the whole processor."""
+        self.turns.note_use()
         crowded = clock.now() < self._refusing_until
         limiter = self._writes if write else self._crowded_reads if crowded else self._reads
         if not limiter.is_jammed:
@@ -150,6 +151,8 @@ class Front(ABC):
     async def _probe(self, request: web.BaseRequest) -> web.StreamResponse:
         allow(request, (*READS, "OPTIONS"))  # HAProxy asks with that unless it is told otherwise.
         asked = request.rel_url.raw_path[1:]
+        if "prompt" in request.query:
+            self.turns.note_use()
         if asked == "metrics":
             content_type = prometheus_client.CONTENT_TYPE_LATEST
             return web.Response(body=prometheus_client.generate_latest(), headers={"Content-Type": content_type})
@@ -206,6 +209,7 @@ def run(
 async def _watch(turns: Turns, listeners: list[socket.socket], serve: Callable[[socket.socket], object]) -> None:
     """Also accepts connections, of which uvloop takes only one in each turn. The rest would wait unanswered."""
     while True:
+        await turns.await_use()
         await turns.tick()
         for listener in listeners:
             with suppress(OSError):

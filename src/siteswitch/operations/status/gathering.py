@@ -37,6 +37,7 @@ from siteswitch.replication.progress import in_words, what_is_left
 from siteswitch.replication.trust import watch
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.rest import BEAT_S
 from siteswitch.runtime.retry import repeat
 from siteswitch.runtime.tasks import first_to_end, together
 from siteswitch.site import Site
@@ -49,6 +50,7 @@ _SILENT_S = 2.0
 _FEW_SHARDS = 3
 _COUNTING_S = 0.25
 _SHARE_MS = 10_000
+_CATCH_UP_S = 0.5
 
 
 def _writes_of(batch: Batch, delivered: Version) -> list[Intent]:
@@ -168,13 +170,13 @@ class Observer:
         self._own_marks: tuple[float, dict[Lane, Version]] = (-_SILENT_S, {})
 
     def start(self) -> None:
-        tasks = self._site.tasks
+        tasks, rest = self._site.tasks, self._journal.rest
         tasks.spawn(repeat("following the journal", self._follow, 0.2))
-        tasks.spawn(repeat("reading the watermarks", self._read_marks, 0.2))
+        tasks.spawn(rest.repeat("reading the watermarks", self._read_marks, 0.2, BEAT_S))
         for name in self._site.config.sites:
-            tasks.spawn(repeat(f"asking {name}'s auditors", partial(self._read_trouble, name), 1.0))
+            tasks.spawn(rest.repeat(f"asking {name}'s auditors", partial(self._read_trouble, name), 1.0))
         for name in self._site.config.sites if self._site.stores.tables() else ():
-            tasks.spawn(repeat(f"looking at {name}'s adopted tables", partial(self._read_flaw, name), 0.3))
+            tasks.spawn(rest.repeat(f"looking at {name}'s adopted tables", partial(self._read_flaw, name), 0.3))
 
     async def _read_flaw(self, name: str) -> None:
         with contextlib.suppress(*FAULTS):
@@ -239,7 +241,7 @@ class Observer:
         await first_to_end([self._read(), self._listers.run()])
 
     async def _read(self) -> None:
-        async for batch in self._journal.follow(self._ledger, pace_s=0.1):
+        async for batch in self._journal.follow(self._ledger, pace_s=0.1, rests=True):
             if not self._prune():
                 return
             if puts := [i.carriage >= Carriage.CARRIED for i in batch.committed if not (i.deleted or i.basis)]:
@@ -271,7 +273,7 @@ class Observer:
         await journal.refresh_nearest()
         ledger, reading = self._ledger, site.tasks.spawn(self._latest())
         counting = site.tasks.spawn(together(map(self._count_again, site.config.sites)))
-        judging = site.tasks.spawn(together(map(self.survey.verdict, site.config.sites)))
+        judging = site.tasks.spawn(self._verdicts())
         status = Status(None, None, None, None, None, {}, quorum.holding(journal.places, voting(journal.tips)))
         with contextlib.suppress(*FAULTS):
             # A database that is only slow is waited for, until it counts as silent.
@@ -324,6 +326,15 @@ class Observer:
             listers = await self._listers.count(hashes, latest or [], lambda key: _name(site.stores, key) in at_risk)
             status.at_risk_keys = None if listers is None else len(at_risk) + spilled + listers
         return status
+
+    async def _verdicts(self) -> list[Verdict]:
+        """At rest the stores and nodes are asked rarely, so it asks them first."""
+        site = self._site
+        if self._journal.rest.has_rested_within(BEAT_S):
+            flaws = [self._read_flaw(name) for name in site.config.sites if site.stores.tables()]
+            asking = [site.tasks.spawn(work) for work in (self.survey.catch_up(_CATCH_UP_S), *flaws)]
+            await asyncio.wait(asking, timeout=_CATCH_UP_S)
+        return await together(map(self.survey.verdict, site.config.sites))
 
     def _behind_by_cell(self, name: str, site: SiteStatus, latest: list[Intent] | None) -> list[int | None]:
         """The site's marks are its lowest cell's, and stand still with any. So each cell is measured by its own."""

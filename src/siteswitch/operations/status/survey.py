@@ -25,7 +25,6 @@ from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.latest import Latest
-from siteswitch.runtime.retry import repeat
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.site.auditors import in_turn
@@ -83,15 +82,21 @@ class Survey:
         """What each database of each site last said, since a lost site's tables matter most."""
 
     def start(self) -> None:
-        self._site.tasks.spawn(repeat("surveying both sites", self._refresh, _STORES_S / 2))
+        self._site.tasks.spawn(self._site.journal.rest.repeat("surveying both sites", self._refresh, _STORES_S / 2))
 
-    async def _refresh(self) -> None:
+    async def _refresh(self, wait_s: float = 0) -> None:
+        """Asks again wherever the last answer is old."""
         await self._lost_journal.get(_STORES_S)
-        await self._unlike_tables.get(_NODES_S)
+        await self._unlike_tables.get(_NODES_S, wait_s)
         for latest in self._nodes.values():
-            await latest.get(_NODES_S)
+            await latest.get(_NODES_S, wait_s)
         for answers in self._answers.values():
-            await answers.get(_STORES_S)
+            await answers.get(_STORES_S, wait_s)
+
+    async def catch_up(self, wait_s: float) -> None:
+        """Returns once no answer is old. It asks them all before it waits for any."""
+        await self._refresh()
+        await self._refresh(wait_s)
 
     async def verdict(self, of: str) -> Verdict:
         """From what was found in the last seconds. Bad news is confirmed first, if that is quick."""
