@@ -14,6 +14,7 @@ from steps import FILE, until, write
 from siteswitch.protocol import rest
 from siteswitch.protocol.journal import whole_through
 from siteswitch.protocol.operations import Arm, Failover, Switch
+from siteswitch.runtime import clock
 from siteswitch.runtime.rest import CHORE_S
 from siteswitch_lab.simulation.layout import ALL, Layout
 from siteswitch_lab.simulation.run import run_script
@@ -33,10 +34,21 @@ def measure(script, layout):
     return measured.value.args[0]
 
 
+def as_seen_by(world, name, look):
+    """Each process has a clock of its own."""
+    outside, world.loop.current = world.loop.current, world.process(name)
+    seen = look(world.services[name])
+    world.loop.current = outside
+    return seen
+
+
 def resting(world):
     """The processes that are."""
-    journals = {name: getattr(one, "_journal", None) or one._site.journal for name, one in world.services.items()}
-    return {name for name, journal in journals.items() if journal.rest.is_resting}
+
+    def is_resting(service):
+        return (getattr(service, "_journal", None) or service._site.journal).rest.is_resting
+
+    return {name for name in world.services if as_seen_by(world, name, is_resting)}
 
 
 async def count_a_second(world, clients, faults, operator):
@@ -80,9 +92,9 @@ async def keep_bounds(world, clients, faults, operator):
         await asyncio.sleep(0.01)
         assert resting(world) == set(world.services)
         for name in world.named(role="web"):
-            assert world.services[name].lease.holder.serves_until - _now_at(world, name) > 0.7
+            assert as_seen_by(world, name, lambda guard: guard.health._holder.serves_until - clock.now()) > 0.7
         for name in world.named(role="keeper"):
-            assert _now_at(world, name) - world.services[name]._appended_at < 0.15
+            assert as_seen_by(world, name, lambda keeper: clock.now() - keeper._appended_at) < 0.15
     state, end = world.state(), world.journal_end()
     assert all(end - whole_through(site.marks) < 20 for site in state.sites.values())
     for name in world.named(role="controller"):
@@ -90,11 +102,6 @@ async def keep_bounds(world, clients, faults, operator):
         assert (status.at_risk_keys, len(status.places_answering)) == (0, 3)
         assert all(site.ready for site in status.sites.values())
     assert resting(world) == set(world.services)
-
-
-def _now_at(world, name):
-    process = world.process(name)
-    return process.clock_offset + world.loop.now * process.clock_rate
 
 
 @pytest.mark.parametrize("layout", [SPARES, Layout(keepers=3, relays=1, shards=2, round_trip_seconds=0.25)])
