@@ -4,6 +4,8 @@ import asyncio
 
 import pytest
 
+from siteswitch.adoption.following import upkeep
+from siteswitch.site.wiring import open_site
 from siteswitch_lab import configs
 
 pytestmark = pytest.mark.bare
@@ -36,6 +38,14 @@ async def test_transactions_that_the_standby_lacks_are_listed_and_counted(adopte
     finally:
         app.lab.start(*auditors)
     await app.agree("notes")
+
+
+async def test_the_auditors_watch_adopted_tables_at_rest_though_their_files_name_none(adopted):
+    async with open_site(adopted.lab.config("east-auditor-0"), "east") as site:
+        await site.journal.survey()
+        assert not site.config.adopt.tables
+        assert site.journal.state.adoptions.generation
+        assert upkeep.is_needed(site)
 
 
 async def test_a_standby_whose_tables_differ_is_not_ready(adopted):

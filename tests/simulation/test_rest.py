@@ -99,12 +99,14 @@ async def keep_bounds(world, clients, faults, operator):
     assert all(end - whole_through(site.marks) < 20 for site in state.sites.values())
     for name in world.named(role="controller"):
         status = await world.ask(name, world.services[name].status(), 1)
-        assert (status.at_risk_keys, len(status.places_answering)) == (0, 3)
+        assert (status.at_risk_keys, len(status.places_answering)) == (0, len(world.config.places))
         assert all(site.ready for site in status.sites.values())
     assert resting(world) == set(world.services)
 
 
-@pytest.mark.parametrize("layout", [SPARES, Layout(keepers=3, relays=1, shards=2, round_trip_seconds=0.25)])
+@pytest.mark.parametrize(
+    "layout", [SPARES, Layout(witness=False), Layout(keepers=3, relays=1, shards=2, round_trip_seconds=0.25)]
+)
 def test_heartbeats_leases_and_watermarks_keep_their_bounds_at_rest(layout):
     assert run_script(keep_bounds, layout).offences == []
 

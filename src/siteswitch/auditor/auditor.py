@@ -64,7 +64,12 @@ class _Duty:
     follows: Sequence[int] = ()
     """The cells whose records it reads from the journal."""
     beat_s: float = CHORE_S
-    """Between its rounds at rest, or 0 if it keeps its pace."""
+    """Between its rounds at rest."""
+    keeps_pace: Callable[[], bool] = bool
+
+
+def _always() -> bool:
+    return True
 
 
 class _Other:
@@ -101,7 +106,7 @@ def _of_cell(site: Site, cell: Cell, publisher: upkeep.Publisher, scrubber: Scru
     seals_puts = cell.index and site.config.has_parcels  # The first shard's keys are the site's too.
     return [
         _Duty(f"removing old revisions in {shard}", partial(upkeep.retire, site, cell.index), 0.5),
-        _Duty(f"watching the database of {shard}", partial(publisher.watch, cell), 0.1, beat_s=0),
+        _Duty(f"watching the database of {shard}", partial(publisher.watch, cell), 0.1, keeps_pace=_always),
         _Duty(f"keeping up the replication of {shard}", partial(upkeep.replicate, site, cell.index), 2)
         if site.config.replication.is_by_store("rows")
         else _Duty(f"unsubscribing {shard}", partial(upkeep.end_replication, site, cell.index), 2, while_fenced=True),
@@ -130,8 +135,7 @@ def _of_site(site: Site, publisher: upkeep.Publisher) -> list[_Duty]:
         _Duty("installing the shared stores", partial(upkeep.install_shared, site), 2, while_fenced=True),
         _Duty("recording the stores' owner", partial(claim_stores, site), 2, while_fenced=True),
         _Duty("sharing the sealing keys", partial(share_keys, site), 2),
-        # An application changes its tables without the journal's knowledge.
-        *(_Duty(*duty, beat_s=0 if site.config.adopt.tables else CHORE_S) for duty in tables.duties(site)),
+        *(_Duty(*duty, keeps_pace=partial(tables.is_needed, site)) for duty in tables.duties(site)),
     ]
 
 
@@ -164,7 +168,7 @@ class Auditor:
         for cell in site.stores.cells:
             for store, body_watch in self._watches[cell.index].items():
                 name = f"watching the {store} of {shard_name(cell.index)}"
-                yield cell.index, _Duty(name, body_watch.run, 0.2, beat_s=0)
+                yield cell.index, _Duty(name, body_watch.run, 0.2, keeps_pace=_always)
             if are_left_to_auditors(site):
                 name = f"counting the rows that list keys in {shard_name(cell.index)}"
                 yield cell.index, _Duty(name, self._listers[cell.index].run, 1, follows=[cell.index])
@@ -173,13 +177,13 @@ class Auditor:
                 for lane, n in product(LANES, range(site.config.slices))
             ]
             self._lanes += lanes
-            duties = [_Duty(lane.name, lane.run, 0.1, follows=[cell.index], beat_s=0) for lane in lanes]
+            duties = [_Duty(lane.name, lane.run, 0.1, follows=[cell.index], keeps_pace=_always) for lane in lanes]
             duties += _of_cell(site, cell, publisher, self._scrubber)
             yield from ((number * cells + cell.index, duty) for number, duty in enumerate(duties))
         for index in range(caches := len(site.stores.caches)):
             turn = index * cells // caches if site.stores.caches_by_shard else index
             name, cached = f"evicting from {cache_node_name(index)}", site.stores.cells_cached_at(index)
-            yield turn, _Duty(name, partial(run_cache_node, site, index), 0.1, follows=cached, beat_s=0)
+            yield turn, _Duty(name, partial(run_cache_node, site, index), 0.1, follows=cached, keeps_pace=_always)
         yield from enumerate(_of_site(site, publisher), 1)
 
     async def run(self) -> None:
@@ -276,5 +280,5 @@ class Auditor:
             self._running.pop(duty).cancel()
         for duty in mine:
             if duty not in self._running:
-                loop = self._site.journal.rest.repeat(duty.name, duty.work, duty.pause_s, duty.beat_s)
+                loop = self._site.journal.rest.repeat(duty.name, duty.work, duty.pause_s, duty.beat_s, duty.keeps_pace)
                 self._running[duty] = self._site.tasks.spawn(loop)

@@ -35,6 +35,7 @@ CHECK_IN_S = 2.0
 _AGAIN_S: dict[Use, float] = {"read": 1.0, "write": 5.0}
 _CELLS_AT_THAT_PACE = 4
 _ROLL_CALL_S = 0.5
+_CATCH_UP_S = 0.2
 _SCRIBE = "scribe"
 
 
@@ -123,13 +124,15 @@ class Health:
         """A write needs whatever a read does."""
         slower = max(1, len(self._cells()) / _CELLS_AT_THAT_PACE)
         rest = self._site.journal.rest
-        stale_wait_s = _ROLL_CALL_S if rest.has_rested_within(_AGAIN_S["read"]) else 0  # At rest it tries rarely.
+        # At rest it tries the stores rarely, so an answer waits a little for new trials.
+        waits_until = clock.now() + _CATCH_UP_S * rest.has_rested_within(_AGAIN_S["read"])
 
         async def at(part: Part) -> list[Problem]:
             for tried in ("read", "write") if use == "write" else ("read",):
                 latest = self._found[tried, part.name]
                 max_age_s = 0 if now else slower * (_AGAIN_S["read"] / 2 if latest.value else _AGAIN_S[tried])
-                found = await latest.get(max_age_s, first_wait_s if now else stale_wait_s, first_wait_s)
+                wait_s = first_wait_s if now else max(0, waits_until - clock.now())
+                found = await latest.get(max_age_s, wait_s, first_wait_s)
                 if found is None:
                     return [readiness.unchecked(f"{self._site.name} {part.name}", "it has yet to answer")]
                 if found:

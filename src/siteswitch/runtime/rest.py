@@ -82,9 +82,14 @@ class Rest:
         await self._ended.until(lambda: not self.is_resting, timeout_s)
 
     async def repeat(
-        self, name: str, work: Callable[[], Awaitable[object]], pause_s: float, beat_s: float = CHORE_S
+        self,
+        name: str,
+        work: Callable[[], Awaitable[object]],
+        pause_s: float,
+        beat_s: float = CHORE_S,
+        keeps_pace: Callable[[], bool] = bool,
     ) -> None:
-        """Like `retry.repeat`, but at rest it pauses until the next beat, if it has one. Work that fails stirs."""
+        """Like `retry.repeat`, but at rest it pauses until the next beat, unless it `keeps_pace`. Failure stirs."""
 
         async def round_() -> None:
             try:
@@ -94,9 +99,9 @@ class Rest:
                 await asyncio.sleep(pause_s)
                 raise
             began = clock.now()
-            if beat_s:
+            if slows := self.is_resting and not keeps_pace():
                 await self.wait(until_beat(beat_s))
-            if pause_s and not (beat_s and self.is_resting):
+            if pause_s and not (slows and self.is_resting):
                 await asyncio.sleep(pause_s - (clock.now() - began) % pause_s)
 
         await repeat(name, round_, 0)

@@ -42,6 +42,13 @@ def duties(site: Site) -> Iterator[tuple[str, Callable[[], Awaitable[None]], flo
         yield "discarding staged files", partial(_discard_abandoned, site, tables), 1
 
 
+def is_needed(site: Site) -> bool:
+    """Whether the duties must keep their pace at rest, since an application changes its tables without the journal's
+    knowledge. `adopt` restarts no node, so this process's file need not name them."""
+    state = site.journal.state_if_known()
+    return bool(site.config.adopt.tables or not state or state.adoptions.generation)
+
+
 async def _end_intruders(tables: Tables) -> None:
     for user in await tables.end_intruders():
         log.warning("ended a session of the user %r, which held one of the harness's advisory locks", user)
