@@ -7,6 +7,7 @@ from itertools import pairwise
 import pytest
 
 from siteswitch.protocol.operations import Failover
+from siteswitch.scribe import office
 from siteswitch_lab.simulation.clients import FILES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
@@ -52,6 +53,15 @@ async def lose_the_scribe(fault, most_s, world, clients, faults, operator):
 @pytest.mark.parametrize(("fault", "most_s"), [("kill", 1), ("freeze", 1.5), ("slow", 1)])
 def test_a_spare_replaces_it_and_no_write_fails(fault, most_s, relays):
     assert run_script(partial(lose_the_scribe, fault, most_s), Layout(scribes=2, relays=relays)).offences == []
+
+
+def test_a_commit_does_not_wait_for_the_frozen_scribe_while_the_spare_takes_up_the_open_intents(monkeypatch):
+    async def take_up_slowly(*arguments, take_up=office.take_up):
+        await asyncio.sleep(0.1)
+        await take_up(*arguments)
+
+    monkeypatch.setattr(office, "take_up", take_up_slowly)
+    assert run_script(partial(lose_the_scribe, "freeze", 1.5), SPARE).offences == []
 
 
 async def crawl(wait_s, world, clients, faults, operator):

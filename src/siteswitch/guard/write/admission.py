@@ -266,19 +266,20 @@ class Admission:
         raise Unavailable("No scribe at this site is in office.")
 
     async def _ask(self, scribe: str, call: Call[Reply], about: Version = 0) -> Reply:
-        """A scribe is not waited for once a spare has taken office, since that version or else since now."""
+        """A scribe is not waited for once a spare has taken office, since that version or else since now. Nor is one
+        that is slow to answer `about` a version which the scribe in office gave."""
         before = self._holder.state
         since = epoch_of(about) if about else before.epoch if before else math.inf
 
-        def expect_no_heir() -> None:
-            if (state := self._holder.state) and state.epoch > since and state.scribe in set(self._scribes) - {scribe}:
+        def expect_no_heir(after: float) -> None:
+            if (state := self._holder.state) and state.epoch > after and state.scribe in set(self._scribes) - {scribe}:
                 raise Unreachable(f"{state.scribe} has taken over from {scribe}")
 
-        expect_no_heir()
+        expect_no_heir(since)
         asking = self._site.tasks.spawn(self._site.network.call(scribe, call, _CALL_S))
         await asyncio.wait([asking], timeout=_SLOW_S)
         while not asking.done():
-            expect_no_heir()
+            expect_no_heir(since - bool(about))
             await asyncio.wait([asking], timeout=0.05)
         return asking.result()
 
