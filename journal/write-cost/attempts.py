@@ -103,7 +103,8 @@ def attempt(rate, names):
                 subprocess.run(["git", "apply", ROOT / "journal/variants" / change], cwd=at, check=True)
                 continue
             for path, old, new in change:
-                assert old in (text := (source / path).read_text()), old
+                text = (source / path).read_text()
+                assert old in text, old
                 (source / path).write_text(text.replace(old, new))
         print(rate, names, end=" ", flush=True)
         subprocess.run([sys.executable, __file__, "--in", rate, at], env=os.environ | {"PYTHONPATH": str(source)})
