@@ -12,6 +12,7 @@ from siteswitch import guard
 
 async def test_observing_names_each_guarded_write_that_adoption_would_refuse(app):
     await app.everywhere("CREATE TABLE app_events (id serial PRIMARY KEY)")
+    await app.everywhere("CREATE TABLE app_tags (name text PRIMARY KEY)")
     app.configure('\n[adopt]\ntables = ["app_*"]\n')
     app.must("adopt", "--observe")
     insert = "INSERT INTO app_events DEFAULT VALUES"
@@ -19,6 +20,9 @@ async def test_observing_names_each_guarded_write_that_adoption_would_refuse(app
     writes |= {"READ COMMITTED": f"BEGIN; {insert}", "TRUNCATE": "BEGIN; TRUNCATE app_events"}
     writes["WITH HOLD"] = f"BEGIN; {insert}; DECLARE held CURSOR WITH HOLD FOR SELECT 1"
     writes["TOO LARGE"] = "BEGIN; INSERT INTO app_events SELECT -n FROM generate_series(1, 250001) n"
+    writes["LONG KEY"] = "BEGIN; INSERT INTO app_tags VALUES (md5(random()::text) || repeat('é', 497))"
+    writes["EMPTY KEY"] = "BEGIN; INSERT INTO app_tags VALUES (''); DELETE FROM app_tags WHERE name <> ''"
+    writes["LONGEST KEY"] = "BEGIN; DELETE FROM app_tags; INSERT INTO app_tags VALUES (repeat('é', 512))"
 
     async def refused():
         found = set()
@@ -38,7 +42,18 @@ async def test_observing_names_each_guarded_write_that_adoption_would_refuse(app
     app.must("adopt")
     assert named.pop("TRUNCATE") == 1  # Only the one that bypassed the guard.
     assert named == dict.fromkeys(await refused(), 1)
-    assert named.keys() == {"SERIALIZABLE", "WITH HOLD", "TOO LARGE"}
+    assert named.keys() == {"SERIALIZABLE", "WITH HOLD", "TOO LARGE", "LONG KEY", "EMPTY KEY"}
+
+
+async def test_observing_names_a_truncate_of_more_rows_than_a_commit_may_change(app):
+    await app.everywhere("CREATE TABLE app_visits (id int PRIMARY KEY)")
+    for rows, named in ((250_000, []), (250_001, ["TOO LARGE"])):
+        await app.sql("east", f"INSERT INTO app_visits SELECT generate_series(1, {rows})")
+        app.must("adopt", "--observe")
+        await app.write("TRUNCATE app_visits")
+        listed = [one["operation"] for one in app.must("adopt", "--observe")["bypasses"]]
+        assert [operation for operation in listed if operation != "INSERT"] == named
+    app.must("adopt")
 
 
 async def test_a_check_that_fails_behind_the_fence_is_no_refusal(app):

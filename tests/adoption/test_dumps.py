@@ -134,6 +134,31 @@ async def test_a_dump_s_script_drops_no_rule(app, session, drop, rule):
 
 
 @pytest.mark.usefixtures("_ruled")
+async def test_a_dump_s_script_drops_no_rule_though_its_session_may_migrate(app):
+    script = run(app, app.writer, "pg_dump", "--clean", "--table=ruled").decode()
+    settings = "".join(re.findall(r"^SET .*", script[: script.index("DROP ")], re.MULTILINE))
+    async with app.connect() as connection:
+        await connection.execute(f"{settings} BEGIN")
+        with pytest.raises(asyncpg.InsufficientPrivilegeError, match="the policy anyone of ruled outside a migration"):
+            await connection.execute("DROP POLICY anyone ON ruled")
+        await connection.execute("ROLLBACK; RESET ALL; BEGIN; SET check_function_bodies = false")
+        await connection.execute("DROP POLICY anyone ON ruled; ROLLBACK")
+
+
+@pytest.mark.usefixtures("_ruled")
+async def test_a_rule_that_was_dropped_behind_the_event_triggers_is_missed(app):
+    await app.sql(app.writer, "SET event_triggers = off; ALTER TABLE ruled DROP CONSTRAINT low")
+    await app.sql(app.writer, "SELECT siteswitch_tables.note_storage()")
+    try:
+        with pytest.raises(guard.Unavailable):
+            await app.write("INSERT INTO ruled VALUES (-1, NULL, 9)")
+    finally:
+        await app.sql(app.writer, "ALTER TABLE ruled ADD CONSTRAINT low CHECK (n < 9) NOT VALID")
+    await app.sql(app.writer, "ALTER TABLE ruled VALIDATE CONSTRAINT low")
+    await app.until(partial(serves, app, app.writer))
+
+
+@pytest.mark.usefixtures("_ruled")
 @pytest.mark.parametrize(
     "change",
     [
@@ -509,3 +534,33 @@ async def test_a_restore_that_could_not_add_a_cascade_is_not_served(app):
         assert await is_named()
     await app.sql(app.standby, cascade)
     await app.until(partial(serves, app, app.standby))
+
+
+@pytest.mark.parametrize("role", ["standby", "writer"])
+async def test_an_extension_s_table_has_the_committed_rows_after_a_restore(app, role):
+    """The dump has neither its rows nor its triggers, and the extension's script inserts rows of its own."""
+    site, name = getattr(app, role), f"units_{role}"
+    # The servers may run as another user, who cannot enter pytest's folders.
+    folder = app.lab.config_path.with_name("extension")
+    folder.mkdir(exist_ok=True)
+    (folder / f"{name}.control").write_text("default_version = '1'")
+    (folder / f"{name}--1.sql").write_text(f"""
+        CREATE TABLE {name} (id int PRIMARY KEY, size text);
+        INSERT INTO {name} SELECT n, 'shipped' FROM generate_series(1, 200) n""")
+    await app.everywhere(f"ALTER ROLE ALL SET extension_control_path = '{folder.parent}'")
+    await app.everywhere(f"CREATE EXTENSION {name}")
+    await app.sql(app.writer, f"DELETE FROM {name} WHERE id = 200")
+    app.configure(f'\n[adopt]\ntables = ["{name}"]\n')
+    app.must("adopt", "--overwrite-standby")
+    await app.write(f"UPDATE {name} SET size = 'edited' WHERE id = 1; DELETE FROM {name} WHERE id = 2")
+    await app.write(f"INSERT INTO {name} VALUES (201, 'added')")
+    committed = await app.agree(name)
+    dump = await asyncio.to_thread(run, app, site, "pg_dump", "-Fc")
+    await app.sql(site, f"DROP EXTENSION {name}")
+    await restore(app, site, dump)
+    await app.until(partial(serves, app, site))
+    served = [row for (row,) in await app.rows(site, f"SELECT t::text FROM {name} t")]
+    assert set(served) ^ set(committed) == set()
+    await app.write(f"UPDATE {name} SET size = 'again' WHERE id = 3")
+    await app.until(partial(is_adopted, app), 180)
+    assert set(await app.agree(name)) ^ set(committed) == {"(3,shipped)", "(3,again)"}

@@ -174,6 +174,37 @@ async def test_a_named_set_constraints_holds_on_a_program_s_own_connection(app, 
     assert await app.rows(app.writer, "SELECT total, seen FROM invoices WHERE id = 11") == [(70, 70)]
 
 
+@pytest.mark.parametrize(("sale", "between"), [(12, ""), (13, "COMMIT; BEGIN;")])
+async def test_a_named_set_constraints_holds_from_its_constraint_s_making(app, connect, sale, between):
+    """Meanwhile the migration holds up no other commit that has deferred triggers."""
+    rename = "ALTER TRIGGER {0} ON invoices RENAME TO {1}; ALTER TABLE invoices RENAME CONSTRAINT {0} TO {1}".format
+    make = f"""CREATE TABLE own_orders (id int); CREATE CONSTRAINT TRIGGER bill AFTER INSERT ON own_orders
+               INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION bill(); {rename("soon", f"soon_{sale}")}"""
+    back = f"DROP TABLE own_orders; {rename(f'soon_{sale}', 'soon')}"
+    async with app.connect() as migration:
+        await migration.execute("BEGIN; CREATE TABLE own_codes (n int UNIQUE DEFERRABLE)")
+        await asyncio.wait_for(app.write(f"INSERT INTO sales VALUES ({sale + 2})"), 30)
+    async with app.guard() as opened, app.connect() as connection:
+        await connection.execute(f"BEGIN; {make}; {between} SET CONSTRAINTS soon_{sale} DEFERRED")
+        await connection.execute(f"INSERT INTO own_orders VALUES ({sale})")
+        await opened.commit(connection)
+    await app.sql(app.writer, back)
+    app.must("adopt")
+    assert await app.rows(app.writer, f"SELECT total, seen FROM invoices WHERE id = {sale}") == [(70, 70)]
+
+
+async def test_a_migration_s_twins_go_after_a_day(app, connect):
+    twins = "SELECT relname FROM pg_class WHERE relnamespace = 'aside'::regnamespace AND relname ~ 'twins' ORDER BY 1"
+    await app.sql(app.writer, "CREATE SCHEMA aside CREATE TABLE t (n int UNIQUE DEFERRABLE)")
+    await app.sql(app.writer, "SELECT siteswitch_tables.keep_twins(true)")
+    [lasting, (own,)] = await app.rows(app.writer, twins)
+    began = int(own.split("_")[2])
+    await app.sql(app.writer, f"ALTER TABLE aside.{own} RENAME TO {own.replace(str(began), str(began - 86_401))}")
+    await app.sql(app.writer, "SELECT siteswitch_tables.keep_twins(true)")
+    assert await app.rows(app.writer, twins) == [lasting]
+    await app.sql(app.writer, "DROP SCHEMA aside CASCADE")
+
+
 async def test_the_twins_of_constraints_come_and_go_with_them(app, connect):
     twins = """SELECT ARRAY(SELECT conname::text FROM pg_constraint WHERE conrelid = twins), twins IS NOT NULL
                FROM to_regclass('side.siteswitch_twins') twins"""

@@ -71,3 +71,15 @@ test_commits_to_16_are_confined = access.test_commits_placing_and_audits_run_the
 test_16_places_rows_under_their_settings = access.test_rows_are_placed_under_the_settings_that_they_were_written_under
 test_no_setting_opens_the_fence = access.test_no_setting_opens_the_fence
 test_a_kept_row_is_confined = access.test_a_kept_row_fires_the_owners_triggers_as_the_owner
+
+
+async def test_adopt_asks_for_the_right_to_make_the_twins_of_constraints(app):
+    await app.everywhere("""
+        CREATE SCHEMA closed; GRANT USAGE ON SCHEMA closed TO shop; CREATE TABLE closed.codes (n int UNIQUE DEFERRABLE);
+        CREATE CONSTRAINT TRIGGER late AFTER UPDATE ON closed.codes INITIALLY DEFERRED
+        FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger(); ALTER TABLE closed.codes OWNER TO shop""")
+    grant = f"GRANT USAGE, CREATE ON SCHEMA closed TO {HARNESS}"
+    assert grant in str(app.must("adopt", outcome="refused"))
+    await app.everywhere(grant)
+    await app.until(lambda: app.rows(app.writer, "SELECT WHERE to_regclass('closed.siteswitch_twins') > 0"))
+    assert "ON SCHEMA" not in str(app.adopt())

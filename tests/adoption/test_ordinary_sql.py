@@ -10,6 +10,7 @@ SCHEMA = """
     CREATE SEQUENCE stream; CREATE SEQUENCE tickets; CREATE SEQUENCE blocks INCREMENT 50;
     CREATE UNLOGGED TABLE rooms (id int PRIMARY KEY);
     CREATE UNLOGGED TABLE guests (id serial PRIMARY KEY, room int REFERENCES rooms);
+    COMMENT ON CONSTRAINT guests_room_fkey ON guests IS 'it''s @omit';
     CREATE TABLE events (id bigint PRIMARY KEY, ticket bigint DEFAULT nextval('tickets'))"""
 ADOPT = '\n[adopt]\ntables = ["rooms", "guests", "events", "stream"{}]\nleave_out = ["*"]\n'
 
@@ -28,6 +29,8 @@ async def test_adopt_makes_tables_logged_and_names_a_sequence_that_it_cannot_kee
     app.must("adopt")
     unlogged = "SELECT relname FROM pg_class WHERE relpersistence = 'u' AND relnamespace = 'public'::regnamespace"
     assert [await app.rows(site, unlogged) for site in ("east", "west")] == [[], []]
+    comment = "SELECT obj_description(oid, 'pg_constraint') FROM pg_constraint WHERE conname = 'guests_room_fkey'"
+    assert await app.rows("east", comment) == [("it's @omit",)]
     await app.sql("west", "ALTER TABLE guests SET UNLOGGED")
     assert "guests has been made unlogged" in str(app.lab.run("check")[1]["problems"])
     await app.sql("west", "ALTER TABLE guests SET LOGGED")

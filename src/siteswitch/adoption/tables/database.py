@@ -21,7 +21,7 @@ from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.layouts import Adopted, Counter, Layout, Role, Table
 from siteswitch.protocol.old_data import UNCOMPARED, UNMARKED
-from siteswitch.protocol.transactions import TABLE, table_of
+from siteswitch.protocol.transactions import MAX_ROW_NAME_BYTES, MAX_ROWS, TABLE, table_of
 from siteswitch.protocol.versions import NEWER_THAN_ANY, Version
 from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import batches
@@ -113,6 +113,7 @@ def _script(*names: str) -> str:
     text = read(*names)
     for part in ("policies", "shape", "exposure", "seeker", "schemas", "stranger"):
         text = text.replace(f"THE {part.upper()}", f"({read(part).strip()})")
+    text = text.replace("MAX_ROWS", str(MAX_ROWS)).replace("MAX_ROW_NAME_BYTES", str(MAX_ROW_NAME_BYTES))
     return text.replace("WITH SETTINGS", _SETTINGS).replace("IS OUTDATED", _OUTDATED)
 
 
@@ -228,7 +229,14 @@ class Tables:
         sql = """SELECT format('`GRANT %s TO %I`', relowner::regrole, current_user)
                  FROM pg_class WHERE oid = ANY ($1) AND NOT pg_has_role(relowner, 'USAGE')
                  UNION SELECT format('`ALTER ROLE %I BYPASSRLS`, since %s forces row security', current_user, relname)
-                 FROM pg_class WHERE oid = ANY ($1) AND relforcerowsecurity AND row_security_active(oid)"""
+                 FROM pg_class WHERE oid = ANY ($1) AND relforcerowsecurity AND row_security_active(oid)
+                 UNION SELECT format('`GRANT USAGE, CREATE ON SCHEMA %s TO %I`, since it has a deferrable constraint',
+                                     home::regnamespace, current_user)
+                 FROM (SELECT relnamespace, bool_or(contype = 't') OVER () FROM pg_constraint
+                       JOIN pg_class c ON c.oid = conrelid WHERE condeferrable AND pg_has_role(relowner, 'USAGE')
+                       AND relnamespace::regnamespace::text !~ '^(pg_|siteswitch($|_))') own (home, needs_twins)
+                 WHERE needs_twins AND cardinality($1) > 0
+                   AND NOT (has_schema_privilege(home, 'USAGE') AND has_schema_privilege(home, 'CREATE'))"""
         grants = [row[0] for row in await self.database.fetch(sql, oids)]
         if not await self.installed() and (grant := await grant_for_triggers(self.database)):
             grants.append(f"`{grant}`. Only the first `adopt` needs that, for its event triggers")

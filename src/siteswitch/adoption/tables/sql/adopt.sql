@@ -28,7 +28,7 @@ BEGIN
     ON CONFLICT ON CONSTRAINT bypasses_pkey DO UPDATE SET statements = b.statements + 1, latest = now();
 END $$;
 
--- For a statement on a table that is only observed, with its rows and their bytes. A commit through the guard strikes it from
+-- For a statement on a table that is only observed, with its rows, their bytes and their names' least and most. A commit through the guard strikes it from
 -- `pending`. The guard does not make up for an isolation level, so that is counted at once. `adopt` knows which it would refuse.
 CREATE FUNCTION observe(of_kind text, statement text, size jsonb) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
@@ -42,7 +42,9 @@ BEGIN
     WITH measured AS (DELETE FROM pending WHERE xid = pg_current_xact_id() AND what = 'measured' RETURNING kind, name::jsonb AS size)
     INSERT INTO pending SELECT 'refused', kind, trait FROM (SELECT DISTINCT kind FROM measured) kinds, (
         SELECT 'TOO LARGE' FROM measured HAVING sum((size->>0)::bigint) > most OR sum((size->>1)::bigint) > most_bytes
-        UNION SELECT 'WITH HOLD' FROM pg_cursors WHERE is_holdable AND creation_time >= now()) traits (trait);
+        UNION SELECT 'WITH HOLD' FROM pg_cursors WHERE is_holdable AND creation_time >= now()) traits (trait)
+    UNION SELECT 'refused', kind, 'EMPTY KEY' FROM measured WHERE size->2 = '0'
+    UNION SELECT 'refused', kind, 'LONG KEY' FROM measured WHERE (size->>3)::integer > MAX_ROW_NAME_BYTES;
     IF FOUND THEN
         PERFORM count_bypass(kind, name) FROM pending WHERE xid = pg_current_xact_id() AND what = 'refused';
     END IF;
@@ -65,7 +67,9 @@ BEGIN
         SELECT relowner, format('ALTER TABLE %s %s', t.oid::regclass, change) AS sql FROM pg_class t, LATERAL (
             SELECT 2, 'SET LOGGED'
             UNION ALL SELECT s.* FROM pg_constraint c, LATERAL (
-                VALUES (1, format('DROP CONSTRAINT %I', conname)), (3, format('ADD CONSTRAINT %I %s', conname, pg_get_constraintdef(c.oid)))) s
+                VALUES (1, format('DROP CONSTRAINT %I', conname)),
+                       (3, format('ADD CONSTRAINT %I %s; COMMENT ON CONSTRAINT %1$I ON %3$s IS %L',
+                                  conname, pg_get_constraintdef(c.oid), t.oid::regclass, obj_description(c.oid, 'pg_constraint')))) s
             WHERE conrelid = t.oid AND confrelid = ANY (unlogged)) steps (turn, change)
         WHERE t.oid = ANY (unlogged) ORDER BY turn
     LOOP
@@ -103,7 +107,7 @@ BEGIN
     PERFORM lock_table(of, CASE WHEN enforced IS NULL THEN 'ACCESS EXCLUSIVE' ELSE 'SHARE ROW EXCLUSIVE' END);
     FOR t IN
         SELECT 'siteswitch_' || suffix AS name, * FROM (VALUES
-            ('numbers', 'BEFORE INSERT', ''),
+            ('numbers', CASE WHEN enforced THEN 'BEFORE INSERT' ELSE 'BEFORE TRUNCATE' END, ''),
             ('insert', 'AFTER INSERT', 'REFERENCING NEW TABLE new_rows'),
             ('update', 'AFTER UPDATE', 'REFERENCING OLD TABLE old_rows NEW TABLE new_rows'),
             ('delete', 'AFTER DELETE', 'REFERENCING OLD TABLE old_rows'),

@@ -43,12 +43,18 @@ BEGIN
         RAISE insufficient_privilege USING
             MESSAGE = format('siteswitch refuses a subscription''s change to %s: it has no epoch and no intent', TG_TABLE_NAME);
     END IF;
-    IF TG_WHEN = 'BEFORE' THEN  -- By the commit, a sequence that was just set back would have repeated its numbers.
+    IF TG_WHEN = 'BEFORE' AND TG_OP = 'TRUNCATE' THEN  -- Only a table that is observed has this trigger.
+        INSERT INTO pending SELECT 'measured', TG_ARGV[0], jsonb_build_array(count(*), 0)
+        FROM read_table('SELECT NULL::text, NULL::jsonb FROM ONLY ', TG_RELID, ' LIMIT MAX_ROWS + 1');
+        RETURN NULL;
+    ELSIF TG_WHEN = 'BEFORE' THEN  -- By the commit, a sequence that was just set back would have repeated its numbers.
         PERFORM mend_sequences(a, '{}') FROM adopted a WHERE kind = TG_ARGV[0] AND enforced;
         RETURN NULL;
     ELSIF NOT TG_ARGV[1]::boolean THEN
         IF TG_OP IN ('INSERT', 'UPDATE') THEN
-            SELECT jsonb_build_array(count(*), sum(octet_length(concat(new_rows.*)))) INTO size FROM new_rows;
+            SELECT (key_sql(TG_RELID)).naming INTO naming FROM pg_constraint WHERE conrelid = TG_RELID AND contype = 'p';
+            EXECUTE format('SELECT jsonb_build_array(count(*), sum(octet_length(concat(t.*))), min(%1$s), max(%1$s)) FROM new_rows t',
+                           format('octet_length(convert_to(%s, ''UTF8''))', coalesce(naming, 'NULL'))) INTO size;
         ELSIF TG_OP = 'DELETE' THEN
             SELECT jsonb_build_array(count(*), 0) INTO size FROM old_rows;
         END IF;

@@ -68,6 +68,7 @@ BEGIN
         PERFORM expect_no_child() WHERE TG_TAG IN ('CREATE SCHEMA', 'CREATE FOREIGN TABLE', 'ALTER FOREIGN TABLE');
         PERFORM lock_if_adding_code(TG_TAG);
         PERFORM list_defined_rules();
+        PERFORM watch_defined_constraints() WHERE TG_TAG IN ('CREATE TRIGGER', 'ALTER TABLE', 'CREATE TABLE', 'CREATE SCHEMA');
     END IF;
 END $$;
 

@@ -27,7 +27,7 @@ CREATE FUNCTION note_drafted_tables() RETURNS void LANGUAGE plpgsql SECURITY DEF
 BEGIN
     INSERT INTO drafted SELECT DISTINCT c.oid FROM pg_locks l JOIN pg_class c ON c.oid = l.relation
     WHERE pid = pg_backend_pid() AND mode IN ('RowExclusiveLock', 'AccessExclusiveLock') AND relkind = 'r'
-      AND relnamespace::regnamespace::text !~ '^(pg_|siteswitch($|_))'
+      AND relnamespace::regnamespace::text !~ '^(pg_|siteswitch($|_))' AND relname !~ '^siteswitch_twins'
       AND NOT EXISTS (SELECT FROM adopted a WHERE a.relation = c.oid AND enforced)
       AND (mode = 'AccessExclusiveLock' OR rows_changed(c.oid) > 0 OR EXISTS (
           SELECT FROM pg_roles r WHERE pg_has_role(caller(), r.oid, 'SET')

@@ -3,7 +3,7 @@
 SELECT c.oid, CASE WHEN nspname = 'public' THEN '' ELSE nspname || '.' END || relname AS name, relkind IN ('r', 'p') AS is_table
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
 WHERE relkind IN ('r', 'p', 'm', 'f', 'S') AND NOT relispartition AND nspname !~ '^(pg_|information_schema$|siteswitch($|_))'
-  AND relname <> 'siteswitch_twins'
+  AND relname !~ '^siteswitch_twins'
   AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid) = (c.tableoid, c.oid) AND relkind = 'S' AND deptype IN ('a', 'i'))
 UNION ALL
 SELECT 0, 'pg_largeobject', false WHERE EXISTS (SELECT FROM pg_largeobject_metadata)

@@ -59,7 +59,7 @@ END $$;
 
 CREATE FUNCTION is_half_restored() RETURNS boolean LANGUAGE sql STABLE RETURN unfinished_restore() IS NOT NULL;
 
--- A name that has gone while the event triggers watched was renamed, or dropped by a superuser who had turned them off.
+-- A name that has gone while the event triggers watched was renamed, or is an index's that is being dropped concurrently.
 CREATE FUNCTION list_rules(of regclass) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     WITH present AS MATERIALIZED (SELECT * FROM rules_of(of)),
@@ -76,6 +76,12 @@ BEGIN
     IF seen <> present_watch() THEN  -- A restore that drops a rule meanwhile changes the token, and so fails the condition.
         UPDATE rules_watch SET token = present_watch() WHERE token = seen AND NOT is_half_restored();
     END IF;
+    -- A superuser has dropped a rule with the event triggers off, and may be restoring.
+    UPDATE rules_watch SET token = gen_random_uuid() WHERE token = present_watch() AND EXISTS (
+        SELECT FROM adopted a JOIN pg_class c ON c.oid = a.relation, LATERAL (
+            SELECT type, name FROM rules r WHERE r.relation = a.relation EXCEPT SELECT * FROM rules_of(a.relation)
+            EXCEPT SELECT 'index', relname::text FROM pg_index JOIN pg_class i ON i.oid = indexrelid WHERE indrelid = c.oid) missing
+        WHERE enforced);
     IF are_rules_watched() THEN
         PERFORM list_rules(relation) FROM adopted WHERE enforced AND relation IS NOT NULL;
         DELETE FROM rules r WHERE NOT EXISTS (SELECT FROM adopted a WHERE a.relation = r.relation AND enforced);
@@ -95,11 +101,18 @@ BEGIN
         FROM pg_event_trigger_ddl_commands()));
 END $$;
 
+-- Every dump begins by setting these. A migration tool may set one or two.
+CREATE FUNCTION is_running_a_dump() RETURNS boolean LANGUAGE sql AS $$
+    SELECT NOT current_setting('check_function_bodies')::boolean AND (
+        SELECT count(*) = 3 FROM pg_settings WHERE source = 'session' AND (name, setting) IN (
+            ('statement_timeout', '0'), ('idle_in_transaction_session_timeout', '0'), ('client_min_messages', 'warning')))
+$$;
+
 -- Whether the command that is dropping a rule is known to be no restore's. Anyone can change these settings, but only a
 -- table's owner can drop its rules.
 CREATE FUNCTION is_migrating() RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
-    RETURN (current_setting('siteswitch.migration', true) = 'on'
+    RETURN (current_setting('siteswitch.migration', true) = 'on' AND NOT is_running_a_dump()
         -- An unchanged application migrates on any of its connections. Every dump begins by turning this check off.
         OR current_setting('siteswitch.gateway', true) <> '' AND current_setting('check_function_bodies')::boolean
         -- No dump drops a column, or an index concurrently. Such an index is also past saving by now.
@@ -131,7 +144,8 @@ BEGIN
             RAISE insufficient_privilege USING
                 MESSAGE = format('siteswitch refuses to drop the %s %s of %s outside a migration',
                                  replace(gone.type, 'table ', ''), gone.name, substr(gone.kind, 7)),
-                HINT = 'In a migration, run `SET siteswitch.migration = on` first. To restore a dump, follow the runbook.';
+                HINT = 'In a migration, run `RESET check_function_bodies; SET siteswitch.migration = on` first. '
+                       'To restore a dump, follow the runbook.';
         END IF;
     END LOOP;
 END $$;

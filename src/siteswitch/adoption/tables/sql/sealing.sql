@@ -113,7 +113,7 @@ BEGIN
             WHEN locktype = 'relation' AND mode NOT IN ('AccessShareLock', 'RowShareLock') THEN EXISTS (
                 SELECT FROM pg_class c WHERE oid = l.relation AND relkind IN ('r', 'f', 'm') AND relpersistence = 'p'
                   AND relnamespace NOT IN ('siteswitch'::regnamespace, 'siteswitch_tables'::regnamespace)
-                  AND relname <> 'siteswitch_twins' AND NOT EXISTS (SELECT FROM adopted a WHERE enforced AND a.relation = c.oid)
+                  AND relname !~ '^siteswitch_twins' AND NOT EXISTS (SELECT FROM adopted a WHERE enforced AND a.relation = c.oid)
                 OFFSET 0) END);
 END $$;
 

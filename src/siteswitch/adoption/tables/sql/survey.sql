@@ -3,7 +3,7 @@ WITH tables AS (
     SELECT c.*, CASE WHEN nspname = 'public' THEN '' ELSE nspname || '.' END || relname AS name
     FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
     WHERE relkind IN ('r', 'p') AND relpersistence <> 't' AND nspname !~ '^(pg_|information_schema$|siteswitch($|_))'
-      AND relname <> 'siteswitch_twins'
+      AND relname !~ '^siteswitch_twins'
 ), owned AS (
     SELECT refobjid, objid, seqincrement, seqcycle FROM pg_depend JOIN pg_sequence ON seqrelid = objid
     WHERE classid = 'pg_class'::regclass AND deptype IN ('a', 'i')

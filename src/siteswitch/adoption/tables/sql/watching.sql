@@ -59,19 +59,28 @@ WHERE enforced AND relation IS NOT NULL;
 
 -- `pg_restore` goes on when a table's COPY fails, and that table then has none of the dump's rows. So a restored table
 -- that lacks one of its oldest rows gets them all again from their heads. So does an empty one whose rows have other names.
+-- A dump has none of the triggers of an extension's table, and only some of its rows, so none of those is believed.
 -- It gives up a lock sooner than another restore would find a deadlock.
 CREATE FUNCTION refill_if_emptied(of_kind text) RETURNS void LANGUAGE plpgsql SET lock_timeout = '200ms' AS $$
 DECLARE
     low bytea := key_of(of_kind, '');
     high bytea := convert_to(of_kind, 'UTF8') || '\x01'::bytea;
+    of regclass := relation_of(of_kind);
     emptied boolean;
 BEGIN
-    IF NOT (SELECT whole FROM adopted WHERE kind = of_kind) THEN
+    IF EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = ('pg_class'::regclass, of, 'e')) THEN
+        PERFORM pg_advisory_xact_lock(21335, -20);
+        PERFORM set_triggers(of, of_kind, true);
+        -- Until the first copy has ended, a row of the writer's may have no head.
+        PERFORM empty(of) FROM adopted WHERE kind = of_kind AND (copied OR NOT whole);
+        INSERT INTO unplaced SELECT of_kind, name_in(key), 'a restore left it out', 'absent'
+        FROM heads WHERE key > low AND key < high ON CONFLICT ON CONSTRAINT unplaced_pkey DO NOTHING;
+    ELSIF NOT (SELECT whole FROM adopted WHERE kind = of_kind) THEN
         RETURN;
     ELSIF (SELECT rekeyed FROM changes WHERE kind = of_kind) THEN
-        emptied := NOT holds_rows(relation_of(of_kind));
+        emptied := NOT holds_rows(of);
     ELSE
-        emptied := array_position(images(relation_of(of_kind), ARRAY(
+        emptied := array_position(images(of, ARRAY(
             SELECT name_in(key)
             FROM (SELECT key, version FROM heads WHERE key > low AND key < high AND NOT deleted ORDER BY key LIMIT 100000) h
             WHERE NOT EXISTS (SELECT FROM unplaced u WHERE (u.kind, u.name) = (of_kind, name_in(key)))
