@@ -14,6 +14,8 @@
 #define OPENING 4
 
 #define two(k) ((k & 1) + (k >> 1 & 1) + (k >> 2 & 1) >= 2)
+/* A hook may stop east, so west must be sure to write. */
+#define run_hooks() assert(consented && two(opened))
 #define is_newer(k, e, c) (epoch[k] > e || (epoch[k] == e && chain[k] > c))
 
 /* The keepers. */
@@ -27,9 +29,9 @@ byte term = 1, entries;
 byte arrived;
 bool fired, noted;
 
-/* What clients, the operator and the hooks have seen. */
+/* What clients and the operator have seen. */
 byte acknowledged, recent, firings;
-bool disarmed, declined, consented, hooks_ran;
+bool disarmed, declined, consented;
 
 inline append(k) {
     promised[k] <= term && (epoch[k] != term || chain[k] != entries) ->
@@ -129,9 +131,6 @@ end_claim:
 end_note:
     !noted;
 #endif
-#ifdef HOOKS_BEFORE_THE_CONSENT
-    hooks_ran = true;
-#endif
     d_step { mine = (promised[WEST] > promised[WITNESS] -> promised[WEST] : promised[WITNESS]) + 1; counted = chain[WEST] }
 end_promises:
     do
@@ -154,10 +153,13 @@ end_early:
 #else
         declined = (counted & WRITE & ~arrived) || sealed & DISARMING;
 #endif
-        consented = !declined; assert(consented || !hooks_ran)
+        consented = !declined
     }
 end_consent:
-    d_step { consented -> hooks_ran = true }
+    consented;
+#ifdef HOOKS_BEFORE_THE_OPENING
+    run_hooks();
+#endif
 end_opening:
     do
     :: d_step { open(EAST) }
@@ -166,6 +168,7 @@ end_opening:
     :: two(opened) -> break
     od;
     skip;
+    run_hooks();
     /* West writes. None of these may fail later either. */
 end_judged:
     do

@@ -63,7 +63,7 @@ BROKEN = [
     ("armed", "COUNTED_BEFORE_THE_SEAL"),
     ("armed", "OPENED_BEFORE_THE_COUNT"),
     ("armed", "ARMING_NOT_IN_THE_SEALED_STATE"),
-    ("armed", "HOOKS_BEFORE_THE_CONSENT"),
+    ("armed", "HOOKS_BEFORE_THE_OPENING"),
     ("armed", "NO_CLAIM"),
     ("armed", "NOTE_READ_BEFORE_THE_CLAIM"),
     ("armed", "DISARM_LOOKS_BEFORE_ITS_NOTE"),

@@ -477,54 +477,92 @@ def test_an_operator_who_races_it_gets_one_failover(delay_s):
 
 
 async def die(scene, victim, moment):
+    """The hook stops east for good."""
     log = install(scene.world, stop=("before", 2, True, 0), tell=("after", 0, True, 0))
     await scene.arm()
     await asyncio.sleep(3)
-    with scene.faults.isolated("east"):
-        if moment == "in the hooks":
-            await until(lambda: log)
-            scene.world.kill(victim)
-        else:
-            scene.at(moment, partial(scene.world.kill, victim))
-        await asyncio.sleep(6)
-    await asyncio.sleep(4)
-    await write(scene.clients)  # While it is still dead.
-    scene.world.start(victim)
-    assert (await scene.fired()).outcome == (
-        "refused" if (victim, moment) == (SCRIBE, "Inquire") else "needs_attention"
-    )
+    with contextlib.ExitStack() as hooked:
+        with scene.faults.isolated("east"):
+            if moment == "in the hooks":
+                await until(lambda: log)
+                scene.world.kill(victim)
+            else:
+                scene.at(moment, partial(scene.world.kill, victim))
+            await asyncio.sleep(6)
+        if log:
+            hooked.enter_context(scene.faults.stopped("east"))
+        await asyncio.sleep(4)
+        # A scribe needs no controller once it has the order.
+        opens = moment == "in the hooks" or (victim == FIRER and moment != "Inquire")
+        await write(scene.clients, site="west" if opens else "east")  # While it is still dead.
+        scene.world.start(victim)
+        failover = await scene.fired()
     scene.world.config.hooks.clear()
-    assert [name for name, _ in log] in ([], ["tell"], ["stop", "tell"])
-    assert log or moment != "in the hooks"
-    await scene.expect_east_to_resume()
+    if opens:
+        assert (failover.outcome, log[-2:]) == ("done", [("stop", "east"), ("tell", "west")])
+    else:
+        assert failover.outcome == ("refused" if (victim, moment) == (SCRIBE, "Inquire") else "needs_attention")
+        assert log == []
+        await scene.expect_east_to_resume()
 
 
 @pytest.mark.parametrize("moment", ["Inquire", "Promise", "Work", "in the hooks"])
 @pytest.mark.parametrize("victim", [FIRER, SCRIBE])
-def test_the_old_site_resumes_if_whatever_fires_it_dies(victim, moment):
-    play(die, victim, moment)
+def test_one_site_writes_if_whatever_fires_it_dies(victim, moment):
+    play(die, victim, moment, layout=replace(CARRIED, scribes=2 if moment == "in the hooks" else 1))
+
+
+async def wake_late(scene, moment):
+    """The firer freezes, and wakes when another has finished its failover and east writes again."""
+    log = install(scene.world, stop=("before", 1, True, 0))
+    scene.world.kill("west-controller-1")  # So that the first fires it.
+    await scene.arm()
+    await asyncio.sleep(3)
+    with contextlib.ExitStack() as freeze:
+        with scene.faults.isolated("east"):
+            if moment == "Promise":
+                scene.at(moment, lambda: freeze.enter_context(scene.frozen(FIRER)))
+            await until(lambda: scene.world.state().writer == "west")
+            if moment != "Promise":
+                freeze.enter_context(scene.frozen(FIRER))
+            scene.world.start("west-controller-1")
+            await asyncio.sleep(30)
+        assert log == [("stop", "east")]
+        for at, order in (("west", Rejoin("east")), ("east", Switch("east"))):
+            scene.operator._choose_controller = lambda _, at=at: f"{at}-controller-1"
+            assert (await scene.operator.order(order)).outcome == "done"
+        del scene.operator._choose_controller
+        log.clear()
+    await asyncio.sleep(10)
+    scene.world.config.hooks.clear()
+    assert log == []
+
+
+@pytest.mark.parametrize("moment", ["Promise", "as it opens"])
+def test_a_firer_that_wakes_late_runs_no_hook_on_the_next_writer(moment):
+    play(wake_late, moment, layout=replace(CARRIED, controllers=2))
 
 
 async def heal_in_the_hooks(scene, stops_east):
     log = install(scene.world, stop=("before", 8, True, 0), tell=("after", 0, True, 0))
+    await write(scene.clients)
     await scene.arm()
     await asyncio.sleep(3)
     with scene.faults.isolated("east"):
         await until(lambda: log)
-    await asyncio.sleep(6)
-    await write(scene.clients)
-    await asyncio.sleep(1)
+        began = scene.world.loop.now
+    await asyncio.sleep(3)
+    await scene.world.ask("west-web-0", scene.world.services["west-web-0"].get(*FILE), 1)
     with scene.faults.stopped("east") if stops_east else contextlib.nullcontext():
+        await write(scene.clients, site="west")
+        assert 7.9 < scene.world.loop.now - began < 9
         failover = await scene.fired()
     scene.world.config.hooks.clear()
-    expected = ("done", "west") if stops_east else ("needs_attention", "east")
-    assert (failover.outcome, log) == (expected[0], [("stop", "east"), ("tell", expected[1])])
-    if not stops_east:
-        await scene.expect_east_to_resume()
+    assert (failover.outcome, log) == ("done", [("stop", "east"), ("tell", "west")])
 
 
 @pytest.mark.parametrize("stops_east", [True, False])
-def test_one_site_writes_if_the_old_one_resumes_while_the_hooks_run(stops_east):
+def test_the_new_site_serves_reads_while_the_hooks_run_and_then_writes(stops_east):
     play(heal_in_the_hooks, stops_east)
 
 

@@ -22,6 +22,7 @@ from siteswitch.operations.run import Ended, Run
 from siteswitch.protocol import operations
 from siteswitch.protocol.arming import HOOKS_S
 from siteswitch.protocol.operations import HookResult, Moment
+from siteswitch.protocol.versions import epoch_of
 from siteswitch.runtime import clock
 
 _KEPT_BYTES = 300
@@ -111,6 +112,8 @@ def _failures(run: Run, moments: tuple[Moment, ...]) -> list[str]:
 def _event(run: Run, when: Moment, ending: Ended | None) -> bytes:
     operation, state = run.operation, run.confirmed_state
     writer, epoch = (state.writer, state.epoch) if state else (None, None)
+    if when == "before" and operation.armed_by:  # Its epoch is open, but such a hook may stop the site that is named.
+        writer, epoch = run.site.peer_name, epoch_of(operation.position)
     event = {"when": when, "operation": operation.id, "order": operation.order, "who": operation.who}
     outcome = {"outcome": ending and ending.outcome, "reason": ending and ending.happened, "counts": operation.counts}
     return msgspec.json.encode({"format": 1, **event, **outcome, "writer": writer, "epoch": epoch})

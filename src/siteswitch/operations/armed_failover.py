@@ -1,10 +1,12 @@
 """The steps in which an armed failover differs from an operator's. It never passes an operator's word.
 
 Whatever goes wrong before its opening, it only stops. Promises move nothing, so the old site resumes by a takeover.
+A hook may stop that site, so none runs until the opening is safe, and nothing stops the failover from then on.
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Coroutine
+from functools import partial
 
 from siteswitch.operations.arming import is_held_back, other_release
 from siteswitch.operations.moves import OPEN_S, await_scribe, follow
@@ -20,24 +22,23 @@ _READY_S = 5.0
 """The loss of the other site can make one of this site's checks slow."""
 _ENDING_S, _ASK_S, _AGAIN_S = 6.0, 1.5, 0.1
 _NEXT = "It is disarmed. The old site resumes by itself if it can. If it is lost, run `failover --to {} --dry-run`."
+Hooks = Callable[[], Coroutine[None, None, object]]
 
 
 class Firing:
-    def __init__(
-        self, run: Run, survey: Survey, before: Callable[[], Awaitable[object]], report: Callable[[], Awaitable[Ended]]
-    ) -> None:
+    def __init__(self, run: Run, survey: Survey, before: Hooks, report: Callable[[], Awaitable[Ended]]) -> None:
         """`before` runs the hooks."""
         self._run, self._site, self._survey, self._before = run, run.site, survey, before
         self._arming = Arming()
         self._progress: Progress | None = None
         hooks = run.site.config.hooks.values()
-        hooked = any("before" in hook.when and "failover" in hook.operations for hook in hooks)
-        self._gate: Gate = "wait" if hooked else "open"
+        self._is_hooked = any("before" in hook.when and "failover" in hook.operations for hook in hooks)
+        self._hooks: asyncio.Future[object] | None = None
         self.actions: dict[Step, Callable[[], Awaitable[Ended | None]]] = {
             Step.CHECK: self._check,
             Step.HAND_OVER: self._hand_over,
             Step.CALL_OFF: self._call_off,
-            Step.REPORT: report,
+            Step.REPORT: partial(self._report, report),
         }
 
     def observe(self) -> Seen:
@@ -71,13 +72,12 @@ class Firing:
         run = self._run
 
         def seize(seen_step: str, begun: bool) -> Seize:
-            return Seize(run.operation.id, (), None, seen_step, begun, arming=self._arming, gate=self._gate)
+            is_waiting = self._is_hooked and not (self._hooks and self._hooks.done())
+            gate: Gate = "wait" if is_waiting else "open"
+            return Seize(run.operation.id, (), None, seen_step, begun, arming=self._arming, gate=gate)
 
         async def at_gate() -> None:
-            if self._gate == "wait":
-                await run.save()  # Whoever takes it over must know that the `after` hooks are owed.
-                await self._before()
-                self._gate = "open"
+            self._begin_hooks()
 
         try:
             self._progress = await follow(run, seize, OPEN_S, at_gate)
@@ -85,6 +85,27 @@ class Firing:
             raise self._declined(ending.happened) if ending.outcome == "refused" else ending from None
         if self._progress and self._progress.outcome == "done":
             run.operation.writes_open_seconds = run.refresh().seconds
+
+    def _begin_hooks(self) -> asyncio.Future[object]:
+        """They run while the scribe is followed, so that it can tell slow hooks from a dead controller."""
+        self._hooks = self._hooks or self._site.tasks.spawn(self._run_hooks())
+        return self._hooks
+
+    async def _run_hooks(self) -> None:
+        """They are told to act on the old site, so a controller that wakes late must see that it is still out."""
+        await self._run.save()
+        await self._site.journal.survey()
+        state = self._run.confirmed_state
+        if (
+            state
+            and state.operation == self._run.operation.id
+            and state.sites[self._site.peer_name].standing != "member"
+        ):
+            await self._before()
+
+    async def _report(self, report: Callable[[], Awaitable[Ended]]) -> Ended:
+        await self._begin_hooks()  # The scribe or the controller may have changed before they had all run.
+        return await report()
 
     async def _call_off(self) -> Ended | None:
         """None if it is too late for that, and this site writes."""

@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable, Mapping
 from functools import partial
 
 from siteswitch.operations import trial
-from siteswitch.operations.armed_failover import Firing
+from siteswitch.operations.armed_failover import Firing, Hooks
 from siteswitch.operations.backups import accept_old_databases, lost_journal, start_over_without_journal
 from siteswitch.operations.moves import OPEN_S, await_scribe, expect_epoch, follow, start_over_if_unbegun
 from siteswitch.operations.report import Reporting, await_report
@@ -43,9 +43,7 @@ _WAITING_S = 10.0
 _REPORT = "report"
 
 
-async def failover(
-    run: Run, order: operations.Failover, observer: Observer, before: Callable[[], Awaitable[object]]
-) -> Ended:
+async def failover(run: Run, order: operations.Failover, observer: Observer, before: Hooks) -> Ended:
     """It answers within five minutes of the order, its hooks included, whatever hangs. An armed one runs the hooks
     that come `before` it itself."""
     left_s = _DEADLINE_S - _reserved_for_hooks_s(run) - run.refresh().seconds

@@ -122,7 +122,7 @@ async def follow(
         run.wait_for(progress.waiting_for and f"{run.site.name}'s {progress.waiting_for}")
         if progress.outcome:
             break
-        if at_gate and progress.step in (operations.HOLD, operations.CONSENTED):
+        if at_gate and progress.step in (operations.HOLD, operations.HOOKS):
             await at_gate()
             heard_at = clock.now()
         if progress.step == operations.OPEN and run.refresh().steps[-1].seconds > MAX_PAUSE_S / 2:

@@ -142,7 +142,7 @@ AnyOrder = (
 )
 CHECK, DRAIN, FENCE, DRAIN_THE_REST, OPEN = "check", "drain", "fence", "drain the rest", "open the new epoch"
 HOLD = "hold requests"
-COUNT, CONSENTED = "count the loss", "go ahead within the consent"
+COUNT, CONSENTED, HOOKS = "count the loss", "go ahead within the consent", "run the `before` hooks"
 """The steps that another process acts on."""
 TURN, STOP_JOBS = "wait for an earlier operation", "stop the jobs"
 PRELUDE = CHECK, TURN, STOP_JOBS

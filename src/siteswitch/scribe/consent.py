@@ -4,11 +4,10 @@ It also keeps the arming, which is part of the journal's state.
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable
 from functools import partial
 
 from siteswitch.protocol import operations
-from siteswitch.protocol.arming import HOOKS_S, Arming, obstacle
+from siteswitch.protocol.arming import Arming, obstacle
 from siteswitch.protocol.election import Promises, Refusal
 from siteswitch.protocol.journal import State
 from siteswitch.protocol.messages.keepers import Tip
@@ -16,17 +15,14 @@ from siteswitch.protocol.messages.recovery import Forecast, Share, Tally
 from siteswitch.protocol.messages.scribes import SetArming
 from siteswitch.protocol.versions import Version
 from siteswitch.recovery.worker import Workers
-from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS, in_plain_words
 from siteswitch.runtime.retry import persist
 from siteswitch.runtime.tasks import together
-from siteswitch.scribe.move import GaveUp, Move
+from siteswitch.scribe.move import Move
 from siteswitch.scribe.term import Term
 from siteswitch.site import Site
 
 _COUNTING_S, _RETRYING_S, _POLL_S = 30.0, 5.0, 0.05
-_GATE_S = HOOKS_S + 5
-_AFTER_HOOKS_S, _MOST_AFTER_HOOKS_S = 10.0, 120.0
 _CALLED_OFF = "another order, or the loss of its controller, called it off"
 
 
@@ -40,22 +36,8 @@ def set_arming(term: Term, call: SetArming) -> Version:
     return term.amend(arming=new)
 
 
-async def try_once(seal: Callable[[], Awaitable[Term]], arming: Arming, move: Move, *, hooked: bool) -> Term:
-    """The old site may resume while the hooks run, and a hook may then stop it. So once they have run, the evidence has
-    time to come again. Each new try takes its own promises and counts afresh."""
-    deadline = None
-    while True:
-        try:
-            return await seal()
-        except FAULTS:
-            deadline = deadline or clock.now() + min(arming.after_s + _AFTER_HOOKS_S, _MOST_AFTER_HOOKS_S)
-            if not (hooked and operations.CONSENTED in move.progress.steps) or move.cancelled or clock.now() > deadline:
-                raise
-        await asyncio.sleep(_POLL_S)
-
-
 async def await_consent(site: Site, arming: Arming, move: Move, opening: State, end: Tip, promises: Promises) -> None:
-    """Raises `Refusal` unless the epoch may open on that `end`. The hooks run only once the consent holds."""
+    """Raises `Refusal` unless the epoch may open on that `end`."""
     assert opening.failover
     assert end.state
     if why := obstacle(end.state, site.name) or opening.failover.doubt:
@@ -69,10 +51,6 @@ async def await_consent(site: Site, arming: Arming, move: Move, opening: State, 
         writes = f"{lost:,} write{'' if lost == 1 else 's'}"
         raise Refusal(f"it would lose {writes} that may have been acknowledged, and may lose {arming.lose_at_most:,}")
     move.step(operations.CONSENTED)
-    try:
-        await move.pass_gate(_GATE_S, operations.CONSENTED)
-    except GaveUp as error:
-        raise Refusal(_CALLED_OFF) from error
 
 
 async def _count(site: Site, task: Forecast) -> list[Tally]:

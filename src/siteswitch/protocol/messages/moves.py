@@ -64,7 +64,7 @@ class Seize(Call[Progress]):
     begun: bool = False
     accept_backup: bool = False
     arming: Arming | None = None
-    """If no operator has ordered it. It then waits at the `gate` for the `before` hooks."""
+    """If no operator has ordered it. Its first write then waits at the `gate` for the `before` hooks."""
     gate: Gate = "open"
 
 
