@@ -4,9 +4,9 @@ from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
-from repair_model import RULES, Budget, explore
+from repair_model import RULES, Budget, carried_by, explore
 
-from siteswitch.protocol import lost_writes
+from siteswitch.protocol import lost_writes, repair
 from siteswitch.protocol.findings import OPEN
 from siteswitch.protocol.journal import Intent, Loss
 from siteswitch.protocol.keys import Write
@@ -82,3 +82,20 @@ def test_the_check_finds_each_bug_of_the_old_rules(bug):
     history = next((history for _, history, offence in histories if offence == bug), None)
     print(*history or (), sep="\n")
     assert history
+
+
+def lists_a_replaced_put_as_a_conflict():
+    """The second put saw the first, and no operator has given either up or chosen between them."""
+    for world, history, _ in explore(SMALL._replace(writes=3)):
+        if history[:2] == ("put #0", "put #1") and not any("keep" in step or "give-up" in step for step in history):
+            conflicts = carried_by(world, (line for line in world.lines if line.state == "conflict"))
+            if conflicts >= {0, 1} and not any("resend" in step for step in history):
+                return True
+    return False
+
+
+def test_a_replaced_put_is_no_second_conflict_though_the_replay_of_its_successor_was_lost(monkeypatch):
+    assert not lists_a_replaced_put_as_a_conflict()
+    real = repair._kept_as_a_copy
+    monkeypatch.setattr(repair, "_kept_as_a_copy", lambda *case: (end := real(*case)) and end._replace(stranded=0))
+    assert lists_a_replaced_put_as_a_conflict()
