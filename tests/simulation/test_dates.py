@@ -67,7 +67,39 @@ async def put_older_bytes_back(world, *_):
     assert replaced < date <= world.loop.now
 
 
+async def race_a_repair_ahead_of_the_clock(world, *_):
+    """The put looks at the key before the repair has committed, and commits after it."""
+    await asyncio.sleep(8.1 - world.loop.now)
+    with patch.object(time, "time", lambda: world.loop.now + 3600):
+        version, ahead = await store(world, PUT)
+    real, looked, dated = waves.dated, asyncio.Barrier(2), []
+
+    async def look_together(*arguments):
+        dated.append(write := await real(*arguments))
+        await looked.wait()
+        await asyncio.sleep(0 if write.basis else 0.5)
+        return write
+
+    with patch.object(waves, "dated", look_together):
+        repair = asyncio.create_task(store(world, replace(PUT, basis=version)))
+        while not dated:
+            await asyncio.sleep(0.001)
+        put = await store(world, PUT)
+    assert (await repair)[0] < put[0]
+    assert ahead < (await repair)[1] <= put[1]
+    _, other = await store(world, replace(PUT, revision=replace(PUT.revision, key=("media", "another"))))
+    assert other <= world.loop.now
+
+
 @pytest.mark.parametrize("relays", [0, 1])
-@pytest.mark.parametrize("script", [race_as_the_clock_is_set_back, put_after_the_clock_was_fast, put_older_bytes_back])
+@pytest.mark.parametrize(
+    "script",
+    [
+        race_as_the_clock_is_set_back,
+        put_after_the_clock_was_fast,
+        put_older_bytes_back,
+        race_a_repair_ahead_of_the_clock,
+    ],
+)
 def test_a_date_follows_the_scribes_clock_but_never_backwards(script, relays):
     assert run_script(script, Layout(relays=relays, carry_bytes=ALL)).offences == []

@@ -36,6 +36,11 @@ _REFUSALS: dict[Result, tuple[type[Refused], str]] = {
 class Again(Exception):
     """This try cannot go on, but another soon may."""
 
+    def __init__(self, why: str = "", *, not_before: int = 0) -> None:
+        super().__init__(why)
+        self.not_before = not_before
+        """The least date that the next one needs."""
+
     def at_last(self) -> Exception:
         """The answer if none can."""
         return refusal(Result.FENCED)

@@ -1,7 +1,8 @@
 """A file's date never goes back, or a client that holds the bytes which a put replaced would keep them.
 
 Puts that race are dated by one clock, in the order of their versions. Only what the key had before they were admitted
-can be dated later, by an earlier scribe or an adopted bucket, and each of them sees that.
+can be dated later, by an earlier scribe or an adopted bucket, and each of them sees that. A repair that must go beyond
+such a date has its intent dated so, and the scribe then dates no put that races it earlier.
 """
 
 import asyncio
@@ -18,9 +19,7 @@ async def dated(stores: Stores, put: Write, at: int) -> Write:
     if not (record := record_of(put.revision)):
         return put
     least = date_of(await stores.newest(put.revision.key))
-    if put.basis:  # A repair puts older bytes back, so it needs a later date, and not one ahead of the clock.
-        if least == at:
-            await asyncio.sleep(1)
-            raise Again("the file has been written within this second")
-        least += 1
+    if put.basis and least >= at:  # A repair puts older bytes back, so it needs a later date.
+        await asyncio.sleep(least == at)  # One that is not ahead of the clock is best.
+        raise Again("the file has no earlier date", not_before=least + 1)
     return replace(put, revision=replace(put.revision, data=replace(record, modified=max(at, least)).data()))

@@ -70,6 +70,7 @@ class _Course:
     doubted: Version = 0
     """This try has seen that its condition may not hold, and has no parcel."""
 
+    not_before = 0
     shortfalls = 0
     """So many tries have not got its data to another place."""
 
@@ -155,7 +156,7 @@ class Writer:
                 continue
             except Again as again:
                 write, course.job, retry_until = sent, None, retry_until or clock.now() + FENCED_S
-                failure = again.at_last()
+                failure, course.not_before = again.at_last(), again.not_before
             while True:
                 if clock.now() > retry_until:
                     raise failure
@@ -198,6 +199,8 @@ class Writer:
                 return await self._answer_without_a_try(sent)
             made = Job(sent, write, links, carriage, self._holder, safety)
             made.upload = upload
+            if course.not_before:
+                made.intent = replace(made.intent, at=course.not_before)
             made.cell, made.body, made.booked, made.has_hung_up = cell, body, booked, course.has_hung_up
             await self.admission.pass_hold(made.intent)
             self._waves.begin(job := made)
