@@ -7,9 +7,13 @@ from functools import partial
 import pytest
 from steps import FILE, until, write
 
+from siteswitch.jobs import runner as runners
 from siteswitch.jobs.runner import Runner
-from siteswitch.protocol.operations import Abort, Failover, Rehearse, Switch
+from siteswitch.operations import upgrade
+from siteswitch.protocol.levels import LEVEL
+from siteswitch.protocol.operations import Abort, Failover, Rehearse, Switch, Upgrade
 from siteswitch.runtime import clock
+from siteswitch.site import introspection
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
 
@@ -151,3 +155,19 @@ async def lose_the_controller_during_the_drain(world, clients, faults, operator)
 @pytest.mark.parametrize("script", [abort_while_a_job_is_slow_to_stop, lose_the_controller_during_the_drain])
 def test_jobs_stay_stopped_for_just_as_long_as_their_switch_runs(script):
     assert run_script(script, Layout()).offences == []
+
+
+async def finish_an_upgrade(world, clients, faults, operator):
+    """Every node and guard has the next release."""
+    upgrade.LEVEL = introspection.LEVEL = LEVEL + 1
+    await Jobs(world).run_at("east")
+    await asyncio.sleep(5)
+    refusal = await operator.order(Upgrade(dry_run=True))
+    assert (refusal.outcome, "`run` of worker at east, `run` of worker at west" in refusal.reason) == ("refused", True)
+    runners.LEVEL = LEVEL + 1
+    await asyncio.sleep(3)
+    assert (await operator.order(Upgrade(dry_run=True))).outcome == "done"
+
+
+def test_an_upgrade_is_not_finished_beside_a_runner_of_the_old_release():
+    assert run_script(finish_an_upgrade, Layout()).offences == []

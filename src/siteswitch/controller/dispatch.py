@@ -56,7 +56,7 @@ async def perform(run: Run, observer: Observer, repairing: asyncio.Lock) -> Ende
             case operations.Rekey():
                 return await rekey(run, order)
             case operations.Upgrade():
-                return await upgrade.finish(run, order)
+                return await upgrade.finish(run, order, observer.jobs)
             case operations.Adopt():
                 return Ended("refused", "Only the command `adopt` can do that.")
             case operations.Resolve():

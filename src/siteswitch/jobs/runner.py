@@ -15,6 +15,7 @@ from typing import Protocol
 
 from siteswitch.guard.lease import KeeperLink
 from siteswitch.protocol.leases import Holder
+from siteswitch.protocol.levels import LEVEL
 from siteswitch.protocol.messages.controllers import JobCheckIn
 from siteswitch.protocol.messages.keepers import Renew
 from siteswitch.protocol.versions import NEWER_THAN_ANY, Version
@@ -136,7 +137,7 @@ class Runner:
         self._changed.notify()
 
     async def _check_in(self, controller: str) -> None:
-        call = JobCheckIn(self._name, self._site.name, self._grace_s, bool(self._job), self._stopping)
+        call = JobCheckIn(self._name, self._site.name, self._grace_s, bool(self._job), self._stopping, LEVEL)
         told = await self._site.journal.ask(call, _ASK_S, nodes=[controller])
         if controller in told:
             self._told_to_stop[controller] = clock.now() + _CONTROLLER_S if told[controller] else 0

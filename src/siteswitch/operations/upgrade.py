@@ -1,5 +1,6 @@
 """`upgrade --finish`. `protocol/levels.py` has the rules."""
 
+from siteswitch.operations.jobs import Jobs
 from siteswitch.operations.places import nodes_of, running, some_of
 from siteswitch.operations.run import Ended, Run
 from siteswitch.protocol import operations
@@ -9,14 +10,16 @@ from siteswitch.protocol.messages.seats import RaiseLevel
 _SHOWN_S = 5.0
 
 
-async def finish(run: Run, order: operations.Upgrade) -> Ended:
+async def finish(run: Run, order: operations.Upgrade, jobs: Jobs) -> Ended:
     site = run.site
     run.step(operations.CHECK)
     state, processes = await run.state(), await running(site, with_guest=True)
     newest = max([LEVEL, *(process.level for process in processes)])
     if state.level >= newest:
         return Ended("done", f"The journal is at level {state.level}, and no process is newer.")
-    if older := [process.name for process in processes if process.level < newest]:
+    older = [process.name for process in processes if process.level < newest]
+    older += [f"`run` of {job.name} at {at}" for at in site.config.sites for job in jobs.at(at) if job.level < newest]
+    if older:
         why = f"The journal is at level {state.level}, and a release before level {newest} runs in {some_of(older)}."
         return Ended("refused", why, "Upgrade and restart those first.")
     # It would be shut out when it came back, and the operator may be counting on it.

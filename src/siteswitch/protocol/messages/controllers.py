@@ -38,3 +38,5 @@ class JobCheckIn(Call[bool]):
     running: bool
     stopping: bool
     """It has asked its job to stop, and starts none."""
+    level: int = 1
+    """Its release's. See `protocol/levels.py`."""
