@@ -1,6 +1,7 @@
 """A new site or witness takes a seat. Each safeguard of that is then taken out, and its script must fail."""
 
 import asyncio
+import os
 from contextlib import nullcontext
 from copy import deepcopy
 from dataclasses import replace
@@ -9,6 +10,7 @@ import msgspec
 import pytest
 from steps import FILE, PAGE, holds, until, write
 
+from siteswitch.config.secrets import Secret
 from siteswitch.payload import Payload
 from siteswitch.protocol import quorum, seats
 from siteswitch.protocol.election import Candidate
@@ -359,6 +361,23 @@ def test_a_change_of_seats_or_of_the_level_disarms_a_failover_and_a_guest_does_n
         else:
             assert await world.ask("east-web-0", world.network.call("east-scribe-0", RaiseLevel("east", LEVEL), 5), 6)
         assert world.state().arming.ended == cause
+
+    play(script)
+
+
+@pytest.mark.parametrize("is_used", [True, False])
+def test_no_site_gets_a_seat_while_the_writer_lacks_a_secret_of_its_stores_that_it_will_use(is_used):
+    async def script(world, clients, faults, operator):
+        await fill(world, operator, "north")
+        for name in ("north",) if is_used else ("north", "west"):
+            shard = world.config.places[name].rows[0]
+            msgspec.structs.force_setattr(shard, "password", Secret(f"env:ROWS_OF_{name.upper()}"))
+        await asyncio.sleep(3)
+        if is_used:
+            await refused(operator, PlaceReplace("west", "north"), "lacks env:ROWS_OF_NORTH, for `places.north.rows`")
+            os.environ["ROWS_OF_NORTH"] = "given"  # The script has a process of its own.
+            await asyncio.sleep(3)
+        await done(operator, PlaceReplace("west", "north"))
 
     play(script)
 

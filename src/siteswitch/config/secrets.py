@@ -42,6 +42,13 @@ class Secret:
         return self._name if self._scheme == "env" else None
 
     @property
+    def lack(self) -> str:
+        """Where it should be, if this process does not have it there. It is not read."""
+        is_unset = self._scheme == "env" and self._name not in os.environ
+        is_unreadable = self._scheme == "file" and not os.access(self._folder / self._name, os.R_OK)
+        return self._source if is_unset or is_unreadable else ""
+
+    @property
     def is_placeholder(self) -> bool:
         is_literal = self._scheme not in ("env", "file")
         return is_literal and bool(_TEMPLATE.search(self._source) or _REFERENCE.match(self._source))
@@ -70,12 +77,16 @@ class Secret:
         return self._source
 
 
+def secrets_in(settings: object) -> list[Secret]:
+    found: list[object] = []
+    msgspec.to_builtins(settings, enc_hook=found.append)
+    return [each for each in found if isinstance(each, Secret)]
+
+
 def environment_without(*settings: object) -> dict[str, str]:
     """This process's environment, less the variables that hold any secret of these settings. Those that AWS's and
     PostgreSQL's own tools read are meant for every program."""
-    found: list[object] = []
-    msgspec.to_builtins(settings, enc_hook=found.append)
-    withheld = {each.variable for each in found if isinstance(each, Secret)}
+    withheld = {each.variable for each in secrets_in(settings)}
     return {name: os.environ[name] for name in os.environ if name not in withheld - _FOR_EVERY_PROGRAM}
 
 

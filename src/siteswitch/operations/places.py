@@ -96,6 +96,7 @@ async def _replace(run: Run, order: operations.PlaceReplace) -> Ended:
         if not await site.journal.changed.until(lambda at=place: follows_journal(site, at), _SETTLING_S):  # type: ignore[misc]
             raise Ended("refused", f"The keepers of {place} do not follow the journal.", "Start them. See `check`.")
     if old in now.sites:
+        await _expect_secrets(site, old, new)
         await _expect_whole(run, new)
     if order.dry_run:
         return Ended("done", f"{new} would take the seat of {old}, which would be the guest. No write would wait.")
@@ -168,6 +169,16 @@ async def _await_known(run: Run, state: State) -> None:
     if not is_safe or journal.state.seats.changed_at != changed_at:
         raise Ended("needs_attention", "The change of seats has not become safe.", "Run the same command again.")
     await journal.await_cleared(changed_at, state.voters, _TRADE_S)
+
+
+async def _expect_secrets(site: Site, old: str, new: str) -> None:
+    """The writer's processes log in to a guest's stores only once it has a seat. Each has just the secrets that it
+    uses, so it needs those of the new site that it has of the old."""
+    for process in await running(site):
+        for store, secret in process.lacks.get(new, {}).items():
+            if process.place == site.name and process.role != "keeper" and store not in process.lacks.get(old, {}):
+                why = f"{process.name} lacks {secret}, for `places.{new}.{store}`."
+                raise Ended("refused", why, f"Give it to {site.name}'s processes. A variable needs a restart.")
 
 
 async def _expect_whole(run: Run, name: str) -> None:

@@ -6,9 +6,10 @@ from importlib import metadata
 
 from cryptography import x509
 
-from siteswitch.config import Config, ConfigError, load
+from siteswitch.config import Config, ConfigError, Place, load
 from siteswitch.config.exposure import exposures
 from siteswitch.config.fingerprint import Digests, local_settings, nodes_key, shared_settings
+from siteswitch.config.secrets import secrets_in
 from siteswitch.network.calls import Network, Unreachable
 from siteswitch.network.rotation import in_use
 from siteswitch.protocol.cases import Problem
@@ -56,6 +57,14 @@ def _reorders_shards(loaded: Config, edited: Config) -> bool:
     return loaded.sites == edited.sites and any(before.get(url, at) != at for url, at in indexes(edited).items())
 
 
+def _lacking_secrets(config: Config) -> dict[str, dict[str, str]]:
+    def lacking(place: Place) -> dict[str, str]:
+        stores = {"rows": place.rows, "content": place.content, "blobs": place.blobs, "cache": place.cache}
+        return {store: lack for store, given in stores.items() for one in secrets_in(given) if (lack := one.lack)}
+
+    return {name: lacking(config.places[name]) for name in config.sites} if len(config.sites) > 2 else {}
+
+
 class Introspection:
     def __init__(self, config: Config, name: str, place: str, role: str, network: Network, tasks: Tasks) -> None:
         self._config, self._network, self._edition = config.whole, network, config.edition
@@ -84,6 +93,7 @@ class Introspection:
             self._shared, self.local = shared_settings(self._config), self._local_settings(self._config)
         identity = self._name, self._place, self._role, VERSION
         process = Process(*identity, self._shared, self.local, self._changes(), unreachable or {}, level=LEVEL)
+        process.lacks = _lacking_secrets(self._config)
         process.days_left, process.own_problems = await self._files.get(_AGAIN_S, _AGAIN_S) or (None, [])
         return process
 

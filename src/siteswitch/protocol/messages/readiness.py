@@ -35,6 +35,8 @@ class Process(Struct):
     ways_in: WaysIn = WaysIn()
     level: int = 1
     """Its release's. See `protocol/levels.py`."""
+    lacks: dict[str, dict[str, str]] = {}
+    """While a third site is listed: by site and store, a secret that this process has not been given."""
 
 
 class Describe(Call[Process]):
