@@ -3,15 +3,17 @@
 import asyncio
 from dataclasses import replace
 from functools import partial
+from unittest.mock import Mock
 
 import pytest
-from steps import FILE, PAGE, holds, until
-from test_carried import BARE, CARRYING, offences, play
+from steps import FILE, PAGE, until
+from test_carried import BARE, CARRYING, offences
 from test_one_bad_shard import BAD
 from test_rebooted_keepers import power_cut_under_a_put
 
 from siteswitch.guard import Condition, Missing
 from siteswitch.protocol.cases import Finding
+from siteswitch.protocol.findings import search
 from siteswitch.protocol.journal import LANES, Intent, Loss
 from siteswitch.protocol.keys import Revision
 from siteswitch.protocol.lost_writes import Dossier
@@ -271,19 +273,43 @@ def test_a_keys_line_names_a_write_that_was_given_up():
     assert offences(give_up_a_write_above_a_conflict) == []
 
 
-async def lose_two_bodies_of_one_key(scene):
+async def lose_two_bodies_of_one_key(ending, scene):
+    """The actors of a whole put and of two that lose their bodies are each looked for."""
+    send, world = scene.clients._send, scene.world
+
+    async def put_as(actor):
+        scene.clients._send = lambda guard, change: send(Mock(wraps=guard, put=partial(guard.put, actor=actor)), change)
+        version = (await scene.put(**BARE)).version
+        del scene.clients._send
+        return version
+
+    async def found():
+        lines = await world.ask(name, world.services[name].findings(world.state().operation, each=True), 5)
+        return {actor: [line.state for line in search(lines, actor)] for actor in ("ada", "bob", "cyd")}
+
+    name = "west-controller-0"
+    await put_as("ada")
+    await asyncio.sleep(2)
     scene.ending.enter_context(scene.faults.lagging("blobs", 20))
-    earlier, later = [(await scene.put(**BARE)).version for _ in range(2)]
+    _, later = await put_as("bob"), await put_as("cyd")
     await asyncio.sleep(2)
     async with scene.failed_over():
-        found = {one.version for one in scene.world.storage.sites["west"].findings(each=True)}
-    assert later in found
-    return earlier in found
+        assert await found() == {"ada": [], "bob": ["open"], "cyd": ["open"]}
+        if ending == ("given_up", "given_up"):
+            await scene.operator.order(Reconcile(give_up_on="east"))
+    if ending == ("removed", "given_up"):
+        scene.faults.loses_data = True
+        del world.storage.sites["east"].bodies["blobs"].objects[FILE, later]
+        await rejoin(scene, "needs_attention")
+        await scene.operator.order(Reconcile(give_up_on="east"))
+    elif ending == ("removed", "restored"):
+        await rejoin(scene)
+    assert await found() == {"ada": [], "bob": [ending[0]], "cyd": [ending[1]]}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a key's newest write is found dangling.")
-def test_a_write_that_lost_only_its_body_has_a_finding_behind_its_keys_line():
-    assert holds(partial(play, lose_two_bodies_of_one_key), CARRYING)
+@pytest.mark.parametrize("ending", [("removed", "restored"), ("given_up", "given_up"), ("removed", "given_up")])
+def test_a_write_that_lost_only_its_body_has_a_finding_behind_its_keys_line(ending):
+    assert offences(partial(lose_two_bodies_of_one_key, ending)) == []
 
 
 async def put_to_a_shard_that_waits(scene):

@@ -34,6 +34,8 @@ class Mended(NamedTuple):
     """What the keys list now, unless they are still not whole."""
     replaced: Collection[Version] = ()
     """The findings' versions whose bodies are not back, and that a later write has made needless."""
+    spared: Collection[Version] = ()
+    """Those at or beneath the revision to which their key has been rolled back."""
 
 
 async def make_whole(means: Means, findings: Sequence[Finding], at_peer: bool) -> Mended:
@@ -79,7 +81,17 @@ async def make_whole(means: Means, findings: Sequence[Finding], at_peer: bool) -
     await here.by_shard(deleted, lambda key: key, recall_removals)
     written = (key for key, head in heads.items() if head.body and head.version > found_at[key])
     await here.by_shard(written, lambda key: key, recall_rollbacks)
-    return Mended(remedies, links, await _replaced(means, findings, heads))
+    behind = [f for f in findings if f.version < found_at[f.key] and remedies.get(f.key, OPEN).state == "given_up"]
+    return Mended(remedies, links, await _replaced(means, findings, heads), await _spared(here, behind, found_at))
+
+
+async def _spared(here: Stores, behind: list[Finding], found_at: dict[Key, Version]) -> set[Version]:
+    spared: set[Version] = set()
+    for key, lines in by_key(line for line in behind if not line.is_loss).items():
+        head, *older = await here.shard(key).history(key, data=False)
+        alike = [r.version for r in older if r.body and r.body == head.body and r.version < found_at[key]]
+        spared |= {line.version for line in lines if line.version <= max(alike, default=0)}
+    return spared
 
 
 def _gave_way(findings: Sequence[Finding], heads: dict[Key, Head]) -> bool:

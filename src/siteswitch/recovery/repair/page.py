@@ -83,6 +83,7 @@ def conclude(findings: Sequence[Finding], mended: Mended) -> Repaired:
     repaired = Repaired()
     for finding in findings:
         if (remedy := mended.remedies.get(finding.key, _RESTORED)) != OPEN:
+            remedy = _RESTORED if finding.version in mended.spared else remedy
             replaced = finding.version in mended.replaced and remedy.state == "restored"
             ended = finding if finding.is_loss else end(finding, REPLACED if replaced else remedy)
             if finding.key in mended.links:

@@ -96,6 +96,23 @@ async def _flaws_of_lost(bodies: Bodies, intents: Iterable[Intent]) -> dict[Vers
     return found
 
 
+async def _flawed_behind(site: Site, window: Window, keys: list[Key]) -> list[Intent]:
+    """The `signed` puts of these keys that have their rows and not their bodies, and that no whole put has replaced."""
+    if not keys:
+        return []
+    heads, cell = await site.stores.heads(keys), site.stores.cell(keys[0]).at(Priority.RECOVERY)
+    rowless = {loss.intent.version for key in keys for loss in window.lost.get(key, ())}
+    puts = [
+        i for key, head in heads.items() for i in window.signed[key] if head.last_delete < i.version <= head.version
+    ]
+    puts = sorted((put for put in puts if put.version not in rowless), key=lambda put: put.version)
+    flawed: dict[Version, Flaw] = {}
+    for store, bodies in cell.bodies.items():
+        flawed |= await flaws(bodies, [put for put in puts if put.body and put.body.store == store])
+    whole = {put.key: put.version for put in puts if put.version not in flawed}
+    return [put for put in puts if put.version > whole.get(put.key, 0)]
+
+
 async def examine(site: Site, operation: str, window: Window, keys: list[Key]) -> list[Finding]:
     """The lines of these keys of one cell. Losses that turn out not to matter are added to the window's `moot`."""
     stores = site.stores
@@ -151,6 +168,7 @@ async def examine(site: Site, operation: str, window: Window, keys: list[Key]) -
                 faults.setdefault(intent.key, set()).add(store)
 
     await together(check_bodies(store) for store in stores.bodies)
+    behind = await _flawed_behind(site, window, [key for key in faults if key in window.signed])
     whole = await stores.heads(key for key, intent in newest.items() if key not in faults and not intent.deleted)
     for key, head in whole.items() if window.waiting else ():
         whole[key] = replace(
@@ -162,5 +180,6 @@ async def examine(site: Site, operation: str, window: Window, keys: list[Key]) -
     findings = await _vanished_among(site, operation, {link.key for key in broken for link in whole[key].links})
     for key, intent in newest.items():
         findings += _findings_for(operation, intent, lost.get(key, ()), faults.get(key, ()), notes.get(key))
-    writes = [*newest.values(), *(loss.intent for losses in lost.values() for loss in losses)]
+    findings += [Finding(operation, i.key, i.version, "dangling", (i.body.store,)) for i in behind if i.body]
+    writes = [*newest.values(), *behind, *(loss.intent for losses in lost.values() for loss in losses)]
     return await with_actions(stores.shard(keys[0]), findings, writes)

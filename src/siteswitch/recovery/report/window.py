@@ -37,6 +37,8 @@ class Window:
     beneath: dict[Key, list[Intent]] = field(default_factory=dict)
     """Older ones for which the newest cannot vouch, being conditional or of another epoch. And deletes, whose
     tombstones a restore may have taken since the promotion."""
+    signed: dict[Key, list[Intent]] = field(default_factory=dict)
+    """Older puts that name their actors. If the newest is not whole, a search for one of those must find the key."""
     carried: dict[Key, Intent] = field(default_factory=dict)
     """The newest for each key whose parcel is safe."""
     sent: dict[Key, list[Intent]] = field(default_factory=dict)
@@ -70,6 +72,8 @@ class Window:
         if older is not intent:
             older, newer = (older, intent) if older.version < intent.version else (intent, older)
             self.written[intent.key] = newer
+            if older.sealed_actor and older.body:
+                self.signed.setdefault(intent.key, []).append(older)
             if older.deleted or newer.expected or epoch_of(newer.version) != epoch_of(older.version):
                 self.beneath.setdefault(intent.key, []).append(older)
 
