@@ -23,11 +23,11 @@ def client(user=None):
 def restart(tmp_path, monkeypatch):
     """Kills the server, if one runs, and starts another on the same disk."""
 
-    def restart():
+    def restart(*files):
         running.close()
         (tmp_path / SOCKET).unlink(missing_ok=True)
         options = ["--port", "0", "--unixsocket", SOCKET, "--requirepass", PASSWORD, "--save", ""]
-        server = running.enter_context(subprocess.Popen([program("valkey-server"), *options]))
+        server = running.enter_context(subprocess.Popen([program("valkey-server"), *files, *options]))
         running.callback(server.kill)
         while server.poll() is None and not is_ready():
             time.sleep(0.02)
@@ -68,6 +68,48 @@ async def test_the_application_reads_nothing_from_an_old_snapshot(cache, restart
         assert application.getset("page", "new") is None
         await cache.empty_once(era)
         assert application.get("page") == b"new"
+
+
+@pytest.mark.parametrize("save", ["CONFIG REWRITE", "ACL SAVE"])
+async def test_a_user_that_was_saved_reads_nothing_from_an_old_snapshot(cache, restart, tmp_path, save):
+    """Another deployment has a database of the same server."""
+    (tmp_path / "users").write_text(f"user default on >{PASSWORD} ~* &* +@all\n")
+    (file := tmp_path / "valkey.conf").write_text("aclfile users\n" if save == "ACL SAVE" else "")
+    await asyncio.to_thread(restart, file)
+    other = FencedCache("east", f"unix://:{PASSWORD}@/proc/self/cwd/{SOCKET}?db=2")
+    for one in (cache, other):
+        await one.empty_once("now")
+    with client() as operator:
+        operator.set("page", "deleted since")
+        operator.save()
+        operator.execute_command(save)
+        for one in (other, cache) * 3:
+            await one.empty_once("now")
+            with client(cache.user) as application:
+                application.delete("page")
+        saves = operator.info("commandstats")[f"cmdstat_{save.lower().replace(' ', '|')}"]["calls"]
+    await other.close()
+    await asyncio.to_thread(restart, file)
+    with client(cache.user) as application, client() as operator:
+        assert operator.get("page") == b"deleted since"
+        with pytest.raises(redis.AuthenticationError):
+            application.get("page")
+        await cache.empty_once("now")
+        assert application.get("page") is None
+    assert saves == 2
+
+
+async def test_a_save_that_the_gateway_may_not_repeat_is_named(cache, restart, tmp_path):
+    (file := tmp_path / "valkey.conf").touch()
+    await asyncio.to_thread(restart, file)
+    await cache.empty_once("now")
+    with client() as operator, client(cache.user) as application:
+        operator.config_rewrite()
+        operator.execute_command("ACL", "SETUSER", "default", "-config")
+        for _ in range(2):
+            await cache.empty_once("now")
+        assert "file may have the user siteswitch-db1 on" in await cache.breach()
+        assert application.get("page") is None
 
 
 async def test_a_cache_that_could_not_be_emptied_stays_closed(cache):
