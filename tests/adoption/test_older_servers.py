@@ -74,6 +74,7 @@ test_a_kept_row_is_confined = access.test_a_kept_row_fires_the_owners_triggers_a
 
 
 async def test_adopt_asks_for_the_right_to_make_the_twins_of_constraints(app):
+    await app.everywhere(f"ALTER ROLE {HARNESS} NOSUPERUSER")
     await app.everywhere("""
         CREATE SCHEMA closed; GRANT USAGE ON SCHEMA closed TO shop; CREATE TABLE closed.codes (n int UNIQUE DEFERRABLE);
         CREATE CONSTRAINT TRIGGER late AFTER UPDATE ON closed.codes INITIALLY DEFERRED

@@ -443,5 +443,5 @@ async def _changes(connection: Any, on_loop: OnLoop, migration: bool) -> _Change
 
 
 def check_name(kind: str, name: str) -> None:
-    if not 1 <= len(name.encode()) <= (most := MAX_ROW_NAME_BYTES):
+    if len(name.encode()) > (most := MAX_ROW_NAME_BYTES) or not name:
         raise InvalidRequest(f"A primary key of {table_of(kind)} must be 1 to {most:,} bytes: {name[:40]!r}")
