@@ -2,6 +2,7 @@ from siteswitch.protocol import readiness
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.journal import SiteState, State
 from siteswitch.protocol.messages.readiness import Process
+from siteswitch.protocol.rollout import SITES, fix_for, quoted
 from siteswitch.protocol.trust import RolledBack, Seen, Silent, Trust, Verified
 from siteswitch.protocol.versions import pack
 
@@ -69,3 +70,9 @@ def test_the_same_problem_in_forty_shards_is_one_sentence_and_hides_no_other():
         "west blobs 7: It is full.",
     ]
     assert len(readiness.sentences(silent[:3])) == 3
+
+
+def test_a_site_that_is_listed_is_not_to_be_undone_as_one_that_is_renamed_is():
+    listed = [SITES, "places.north", "places.north.rows"]
+    assert "within seconds" in fix_for(quoted(listed))
+    assert all("Undo" in fix_for(quoted([*listed, more])) for more in ("places.west", "slices"))

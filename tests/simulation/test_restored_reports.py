@@ -7,6 +7,7 @@ from functools import partial
 import pytest
 from steps import PAGE, until, write
 
+from siteswitch.operations.verify import as_it_stands
 from siteswitch.protocol.messages.scribes import Standing
 from siteswitch.protocol.operations import Failover, Rejoin
 from siteswitch_lab.simulation.clients import FILES
@@ -71,3 +72,18 @@ async def lose_the_failovers_record_during_a_rejoin(world, clients, faults, oper
 
 def test_a_loss_is_listed_again_under_its_failover_though_a_restore_has_taken_that_record():
     assert run_script(lose_the_failovers_record_during_a_rejoin, Layout()).offences == []
+
+
+async def hang_a_shard(world, clients, faults, operator):
+    await asyncio.sleep(2)
+    with faults.stopped("east"):
+        await operator.order(Failover("west"))
+        await asyncio.sleep(3)
+        failover, _ = await world.ask(name := "west-controller-0", world.services[name].report(None), 30)
+        with faults._down([world.storage.sites["west"].servers["rows"][1]]):
+            found = await world.ask(name, as_it_stands(world.services[name]._site, failover), 60)
+    assert (found.complete, "cannot be checked" in found.doubt, "backwards" in found.doubt) == (False, True, False)
+
+
+def test_a_database_that_does_not_answer_is_not_said_to_have_gone_backwards():
+    assert run_script(hang_a_shard, Layout(shards=2)).offences == []

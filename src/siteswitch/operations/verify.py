@@ -79,12 +79,11 @@ async def as_it_stands(site: Site, failover: Operation) -> Operation:
             try:
                 await persist(lambda: together(watch.admitted(site, cell) for cell in site.stores.cells), _ADMITTED_S)
                 await site.journal.survey()
-                whole = not _has_gone_back(site, failover)
+                doubt = "has gone backwards, and may have lost some of its lines" * _has_gone_back(site, failover)
             except FAULTS:
-                whole = False
-            if not whole:
-                doubt = f"{site.name}'s database may have gone backwards, and lost some of its lines"
-                _reopen(failover := replace(failover), doubt)
+                doubt = "cannot be checked just now, so nothing shows that it has all its lines"
+            if doubt:
+                _reopen(failover := replace(failover), f"{site.name}'s database {doubt}")
     return failover
 
 

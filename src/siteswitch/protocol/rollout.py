@@ -24,7 +24,11 @@ def fix_for(changes: str) -> str:
     """`changes` are `quoted` keys. A restart loads the whole file, so one harmful change rules out the others too."""
     if changes == UNLOADABLE:
         return "Correct that file first, with `check --offline` on its machine. No process can start with it."
-    if fixed := [key for key in re.findall("`([^`]+)`", changes) if key in _FIXED]:
+    keys = re.findall("`([^`]+)`", changes)
+    fixed = [key for key in keys if key in _FIXED]
+    if fixed == [SITES] and sum(bool(re.fullmatch(r"places\.[^.]+", key)) for key in keys) == 1:  # None is renamed.
+        return "Give every machine one file, with each site that has a seat. Its processes read it within seconds."
+    if fixed:
         return f"Undo the change to {quoted(fixed)}. The stores record that, so a process that loads it serves nothing."
     return RESTART
 
