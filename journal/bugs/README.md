@@ -80,6 +80,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [`pg_restore --clean` always failed for a dump from before an adopted table was made](dump-from-before-a-table.md)
 - [A dump from before the first `adopt` left the tables unprotected](dump-from-before-adoption.md)
 - [A role that could dump the database could pass for the guard](dump-gave-the-guards-secret.md)
+- [An empty primary key raised `UnboundLocalError`](empty-key-raised-the-wrong-error.md)
 - [An error quoted a commit that a failover then undid](error-of-a-cast-shows-an-unsafe-commit.md)
 - [An eviction before a transaction's first write was not repeated at its commit](eviction-before-first-write.md)
 - [An edit at the new writer evicted the entries of the era before](eviction-in-a-dead-era.md)
@@ -221,6 +222,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A restore undid a constraint unseen, or was mistaken for a migration](restore-undoes-a-constraint.md)
 - [A restored blob store forgot that a bucket was given back](restored-blob-store-forgets-a-removal.md)
 - [A restored database forgot that a bucket was given back](restored-database-forgets-a-removal.md)
+- [After a restore, an extension's table served the rows of a fresh installation](restored-extension-served-its-first-rows.md)
 - [A restored database kept an earlier release's functions for its adopted tables](restored-tables-schema-not-upgraded.md)
 - [A restored writer converted a rewritten column twice](restored-writer-converts-twice.md)
 - [A retry was told of a commit that a failover then undid](retry-is-told-of-an-unsafe-commit.md)
