@@ -4,7 +4,7 @@
 
 Late in 0.7.0, the known issues still listed eight wrong answers, and a dozen lesser ones that lose something or say something untrue. For most, the journal held only a sentence that they were left. One had never been seen at all. Each has now been fixed, or an attempt has been built and has failed.
 
-Each fix's test fails without it. The scripts of the failed attempts are in [last-wrong-answers/](last-wrong-answers/).
+Each fix has a test. Those were seen to fail on the earlier code, except the ones for comments, `--observe`, the grant for twins and the controller that wakes late, which ran only with their fixes. The scripts of the failed attempts are in [last-wrong-answers/](last-wrong-answers/).
 
 ## Every row
 
