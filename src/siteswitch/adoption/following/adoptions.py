@@ -1,5 +1,6 @@
 """Keeps a database's adoptions in step with the journal's record of them, and with the other site's database."""
 
+import contextlib
 import json
 import logging
 from collections.abc import Sequence
@@ -10,6 +11,7 @@ from siteswitch.protocol.layouts import Layout, differences, sequence_obstacles
 from siteswitch.protocol.messages.scribes import NoteTables
 from siteswitch.protocol.transactions import TABLE, is_row
 from siteswitch.protocol.versions import Version
+from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import persist
 from siteswitch.site import Site
 from siteswitch.stores.base import StoreError
@@ -68,10 +70,18 @@ async def follow_numbers(site: Site, tables: Tables) -> None:
     await take_numbers(site)
 
 
-async def take_final_numbers(site: Site) -> None:
+async def final_numbers(site: Site, state: State) -> str | None:
+    """For the heir, which would otherwise connect across the link while writes are paused."""
+    with contextlib.suppress(*FAULTS):
+        if state.adoptions.generation and (tables := site.stores.tables()):
+            return await tables.call("all_numbers") or "{}"
+    return None
+
+
+async def take_final_numbers(site: Site, numbers: str | None) -> None:
     """For a switch, once the old writer is fenced. A sequence can move with no change to its table, as by `setval`."""
     if (own := site.stores.tables()) and (theirs := _peer_tables(site)) and await own.is_upgraded():
-        await own.call("take_numbers", await theirs.call("all_numbers"))
+        await own.call("take_numbers", numbers or await theirs.call("all_numbers"))
 
 
 async def unreleased(sites: Sequence[Stores], intents: Sequence[Intent]) -> Sequence[Intent]:

@@ -137,6 +137,8 @@ class Handoff(Struct):
 
     final: Entry
     fenced_s: float
+    numbers: str | None = None
+    """Those of the adopted tables' sequences, read after that entry. Without them the heir asks the database itself."""
 
 
 class Yield(Call[Handoff | None]):
