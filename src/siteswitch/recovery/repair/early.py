@@ -15,6 +15,7 @@ from siteswitch.protocol.operations import Operation
 from siteswitch.recovery.repair.bulk import source_for
 from siteswitch.replication.restore import restore_bodies
 from siteswitch.runtime import clock
+from siteswitch.runtime.batcher import ANY_NUMBER, Batcher
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.site import Site
 from siteswitch.stores.base import Rows
@@ -72,11 +73,16 @@ class ReadRepair:
     def __init__(self, site: Site) -> None:
         self._site = site
         self._survivors = [Survivors(site, cell.index) for cell in site.stores.cells]
+        # Reads miss by the hundred after a failover, and the report needs the casebook's connections.
+        self._is_due = Batcher(site.tasks, self._ask_if_due, at_once=1, size=ANY_NUMBER)
+
+    async def _ask_if_due(self, waiting: list[None]) -> list[bool]:
+        return [bool(await failover_to_repair(self._site))] * len(waiting)
 
     async def restore(self, keys: list[Key]) -> list[Key]:
         """Returns those that are back."""
         with contextlib.suppress(*FAULTS):
-            if await failover_to_repair(self._site):
+            if is_awaiting_rejoin(self._site) and await self._is_due.submit(None):
                 parts = await self._site.stores.by_shard(keys, lambda key: key, self._in_cell)
                 return [key for part in parts for key in part]
         return []
