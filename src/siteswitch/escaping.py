@@ -40,6 +40,8 @@ def json_line(value: object) -> str:
 
 def in_json(text: str) -> str:
     """The same escapes, for text that is JSON already."""
+    if text.isascii() and "\x7f" not in text:
+        return text
     return _IN_JSON.sub(lambda match: f"\\u{ord(match[0]):04x}", text)
 
 
