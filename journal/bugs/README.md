@@ -256,6 +256,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [K167: a logical subscription wrote past the fence](subscription-wrote-past-the-fence.md)
 - [A planned switch cut off slow `on_commit` work](switch-cuts-off-on-commit-work.md)
 - [K160: a switch went to a site that lacked a policy](switch-dropped-row-security.md)
+- [A switch left an acknowledged `setval` in the journal](switch-left-a-setval-in-the-journal.md)
 - [K166: a switch left a rebuilt table's rows behind](switch-loses-a-rebuilt-table.md)
 - [K171: a switch lost a `setval`](switch-loses-a-setval.md)
 - [A switch said that a newly adopted table had stayed behind](switch-names-an-adopted-table.md)

@@ -15,7 +15,9 @@ from tests.adoption.test_gateway import Gateways
 
 from siteswitch.adoption.connections import carrying
 from siteswitch.guard import WrongSite
+from siteswitch.protocol.messages.scribes import NoteTables
 from siteswitch.runtime import sealing
+from siteswitch.site.wiring import open_site
 from siteswitch_lab.gateways import MIGRATIONS_PORT, serving, settings
 from siteswitch_lab.waiting import wait_for
 
@@ -135,6 +137,21 @@ async def test_no_number_that_was_reserved_before_a_switch_is_issued_after_it(ap
             await switching
     with connect() as client:
         assert value(client, "INSERT INTO orders DEFAULT VALUES RETURNING id") > max(reserved)
+
+
+async def test_a_switch_takes_a_number_that_only_the_journal_has_yet(app, connect):
+    """As when a `setval` has been announced, and its transaction commits only after the fence."""
+    auditors = [node.name for node in app.lab.nodes(app.standby, "auditor")]
+    await asyncio.to_thread(app.lab.kill, *auditors)  # Or they might take it first.
+    try:
+        async with open_site(app.lab.config(), app.writer) as site:
+            await site.journal.survey()
+            await site.journal.amend(NoteTables(site.name, moved={"table:tickets": {"id": 5_000_000}}))
+        await asyncio.to_thread(app.switch)
+    finally:
+        await asyncio.to_thread(app.lab.start, *auditors)
+    with connect() as client:
+        assert value(client, "INSERT INTO tickets DEFAULT VALUES RETURNING id") > 5_000_000
 
 
 @pytest.mark.parametrize(

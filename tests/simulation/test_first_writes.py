@@ -187,7 +187,7 @@ def test_a_switch_that_went_back_is_aborted_whichever_controller_ends_it():
 async def fail_the_trial_after_a_long_fence(stall_s, world, clients, faults, operator):
     """The last step under the fence is slow at west, whose database then refuses the trial writes."""
 
-    async def slowly(site, numbers):
+    async def slowly(site, _):
         if site.name == "west" and not fenced_at:
             fenced_at.append(world.loop.now)
             await asyncio.sleep(stall_s)

@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from siteswitch.adoption.tables.database import Tables
 from siteswitch.protocol.journal import Intent, State
 from siteswitch.protocol.layouts import Layout, differences, sequence_obstacles
+from siteswitch.protocol.messages.moves import Handoff
 from siteswitch.protocol.messages.scribes import NoteTables
 from siteswitch.protocol.transactions import TABLE, is_row
 from siteswitch.protocol.versions import Version
@@ -78,10 +79,15 @@ async def final_numbers(site: Site, state: State) -> str | None:
     return None
 
 
-async def take_final_numbers(site: Site, numbers: str | None) -> None:
-    """For a switch, once the old writer is fenced. A sequence can move with no change to its table, as by `setval`."""
+async def take_final_numbers(site: Site, handoff: Handoff) -> None:
+    """For a switch, once the old writer is fenced. A sequence can move with no change to its table, as by `setval`.
+
+    Such a move is acknowledged once the journal has it, so its transaction may commit after the database was asked.
+    """
     if (own := site.stores.tables()) and (theirs := _peer_tables(site)) and await own.is_upgraded():
-        await own.call("take_numbers", numbers or await theirs.call("all_numbers"))
+        await own.call("take_numbers", handoff.numbers or await theirs.call("all_numbers"))
+        if (state := handoff.final.state) and state.adoptions.numbers:
+            await own.call("take_numbers", json.dumps(state.adoptions.numbers))
 
 
 async def unreleased(sites: Sequence[Stores], intents: Sequence[Intent]) -> Sequence[Intent]:
