@@ -72,6 +72,7 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [obstacles-at-the-standby](obstacles-at-the-standby.md) | A lock or a hung function at the standby is ended. |
 | [failing-nodes](failing-nodes.md), [absent-cache](absent-cache.md), [starved-shard](starved-shard.md) | What one dead, frozen or slow node costs |
 | [quicker-takeovers](quicker-takeovers.md) | Three older faults that they showed |
+| [last-wrong-answers](last-wrong-answers.md) | Each known wrong answer of 0.7.0, with its fix or the attempt that failed |
 
 ## The stores
 
@@ -156,6 +157,7 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [write-waves](write-waves.md) | A write is a state machine, whose steps a guard takes in waves. |
 | [sending-parcels](sending-parcels.md) | The scribe keeps no queue of parcels, and relays send their own. |
 | [quick-comparison](quick-comparison.md) | The comparison reads the rows beside the listing. |
+| [comparing-by-stretches](comparing-by-stretches.md) | A cell's comparison has a cursor, so another auditor carries on from it. |
 | [flat-cells](flat-cells.md), [listing-rows](listing-rows.md) | What a cell does in a move, as the shards grow, and who counts the keys at risk |
 | [unfilled-processes](unfilled-processes.md) | A balancer passes over a process that holds few of its pages. |
 | [held-pages](held-pages.md) | Web processes hold their cell's pages and check only versions, and what slow clients may tie up |
@@ -251,7 +253,9 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [safe-reads](checks/safe-reads.md) | An independent check of safe reads and missed transactions |
 | [takeovers-and-balancers](checks/takeovers-and-balancers.md) | An independent check of clients under takeovers, and behind balancers |
 | [the-last-changes](checks/the-last-changes.md) | An independent check of nine late changes, and the recorded check again |
+| [promises-of-0.7.0](checks/promises-of-0.7.0.md) | Every promise of 0.7.0 |
 | [run-c](full-size/run-c.md) | The whole data and load |
+| [second-climb](full-size/second-climb.md), [third-climb](full-size/third-climb.md), [fourth-climb](full-size/fourth-climb.md) | The later runs toward the full size, and at it |
 
 ## The lab
 

@@ -71,6 +71,9 @@ With adopted tables:
 - gunicorn's queue is shed only while it stays long. `SITESWITCH_SHED_BACKLOG = False` turns that off.
 - `adopt` ends `refused` only if it changed nothing. `--observe` also lists refused isolation levels, oversized transactions and `WITH HOLD` cursors.
 - `check` advises no restart that would stop the site. It names `synchronous_standby_names = '*'`, a cache that saves to disk, a bucket that refuses large uploads, and more wrong addresses.
+- A failover's comparison of a cell's own bucket stores its place every 15 s, so another auditor carries on from there. Other auditors share a slow one's part of the content.
+- A deployment with nothing to do polls less, and wakes at the first write, order or fault. A put no longer waits 3 s for a frozen scribe while a spare is taking over.
+- A switch takes late writes from the journal, its check calls again only the guards that have failed it, and adopted tables no longer add round trips to its pause.
 - `lab add-witness` is now `lab add witness --witness`.
 - `bench scale` and `bench fleet` lose whichever site writes, before their switches, so `--lose` is gone. `--limit-s all` bounds the whole run.
 - The loggers `siteswitch.guard.http` and `siteswitch.gateway` are now under `siteswitch.frontends`.
@@ -90,6 +93,9 @@ With adopted tables:
 - A put whose client had hung up could replace that client's next one, and a switch could pass over a store that one auditor lacked.
 - A site that had rejoined by a full copy could list replaced writes as lost.
 - A switch could open on a store that had been restored during a very short outage.
+- A switch could lose a `setval` whose transaction committed just after the fence.
+- After a restore from `pg_dump`, an extension's adopted table could serve a fresh installation's rows.
+- `report --search` missed all but the last actor whose put of a key had lost its body, and a file's date could go back when a put raced its repair.
 - `status` understated the keys at risk, and the console hid what it did not know.
 
 ### Faults that stopped the work, now fixed
