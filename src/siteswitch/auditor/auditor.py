@@ -141,7 +141,7 @@ def _of_site(site: Site, publisher: upkeep.Publisher) -> list[_Duty]:
 
 class Auditor:
     def __init__(self, site: Site, name: str) -> None:
-        self._site, self._name = site, name
+        self._site = site
         everyone = in_turn(site.config, site.name)
         self._place = everyone.index(name)
         self._sender, self._scrubber = Sender(site), Scrubber(site)

@@ -91,7 +91,7 @@ class _FailingOver:
     def __init__(
         self, run: Run, order: operations.Failover, observer: Observer, report: Callable[[], Awaitable[Ended]]
     ) -> None:
-        self._run, self._order, self._observer = run, order, observer
+        self._run, self._order = run, order
         self._progress: Progress | None = None
         self._dropped = False
         self.actions: dict[Step, Callable[[], Awaitable[Ended | None]]] = {

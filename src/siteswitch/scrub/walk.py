@@ -176,9 +176,9 @@ async def heads_of(job: Job, outlines: Sequence[Outline]) -> list[Head]:
     return [heads[key] for key, version, *_ in outlines if key in heads and heads[key].version == version]
 
 
-async def pages(rows: Rows, after: Key | None, size: int, headway: Headway | None = None) -> AsyncIterator[list[Head]]:
+async def pages(rows: Rows, after: Key | None, size: int) -> AsyncIterator[list[Head]]:
     """The heads in order. A kind's bodies may have been written to another store than they are now, so only a head
     says where its body is."""
-    while page := await (headway or Headway()).step(rows.scan, after, size):
+    while page := await Headway().step(rows.scan, after, size):
         yield page
         after = page[-1].key

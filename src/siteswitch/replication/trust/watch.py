@@ -63,8 +63,8 @@ async def look(site: Site, cell: Cell, timeout_s: float = _ANSWER_S) -> dict[Sto
     return {store: Trust(record.state(store, site.journal.tip.start), said) for store, said in seen.items()}
 
 
-async def look_at_all(site: Site, timeout_s: float = _ANSWER_S) -> list[dict[Store, Trust]]:
-    return await together(look(site, cell, timeout_s) for cell in site.stores.cells)
+async def look_at_all(site: Site) -> list[dict[Store, Trust]]:
+    return await together(look(site, cell) for cell in site.stores.cells)
 
 
 def lowest(cells: Iterable[Mapping[Store, Trust]], store: Store) -> Version | None:
@@ -73,9 +73,9 @@ def lowest(cells: Iterable[Mapping[Store, Trust]], store: Store) -> Version | No
     return None if None in marks else min(mark for mark in marks if mark is not None)
 
 
-async def trusted_marks(site: Site, looks: list[dict[Store, Trust]] | None = None) -> dict[Lane, Version]:
+async def trusted_marks(site: Site) -> dict[Lane, Version]:
     """The lowest of the site's cells. A store that is silent in any has none."""
-    looks, marks = looks or await look_at_all(site), await site.stores.marks()
+    looks, marks = await look_at_all(site), await site.stores.marks()
     trusted: dict[Lane, Version | None] = {store: lowest(looks, store) for store in site.stores.bodies}
     if lowest(looks, "rows") is None:
         trusted |= {"rows": None, "tombstones": None}
