@@ -10,6 +10,7 @@ from collections.abc import Callable
 from functools import partial
 
 from siteswitch.config import BodyStore
+from siteswitch.operations.repair import count_open
 from siteswitch.protocol.messages.recovery import Repair
 from siteswitch.recovery.losses.accounts import expect_whole
 from siteswitch.recovery.repair.early import Survivors, failover_to_repair, is_awaiting_rejoin
@@ -56,7 +57,7 @@ class _CellRepair:
     async def look(self) -> None:
         """A new line or a store that has come back gets a pass at once. Otherwise they come ever more rarely, since
         what is left may wait for months."""
-        if not (before := await self._open()):
+        if not (before := await count_open(self._cell.findings)):
             self._left = 0
             return
         answering = await self._survivors.stores()
@@ -72,10 +73,7 @@ class _CellRepair:
             task = Repair(with_peer=False, give_up=False, seen=seen, early_from=tuple(sorted(answering)))
             work = partial(self._workers.do, task=task, hear=lambda _: None)
             await regardless(map(work, self._workers.shares(self._cell.index)))
-            self._left = await self._open()
+            self._left = await count_open(self._cell.findings)
         finally:
             self._rest_s = _LEAST_REST_S if self._left < before else min(2 * self._rest_s, _MOST_REST_S)
             self._due_at = clock.now() + self._rest_s
-
-    async def _open(self) -> int:
-        return sum(lines for (_, state), lines in (await self._cell.findings.counts()).items() if state == "open")

@@ -16,7 +16,7 @@ from siteswitch.recovery.worker import Workers
 from siteswitch.runtime.faults import FAULTS, in_plain_words
 from siteswitch.runtime.retry import persist
 from siteswitch.runtime.tasks import together
-from siteswitch.site import Site
+from siteswitch.stores.base import Casebook
 from siteswitch.stores.cell import Cell
 
 _ATTEMPTS = 4
@@ -24,9 +24,9 @@ _ATTEMPTS = 4
 _ADMISSION_S, _REFILL_S = 2.0, 15.0
 
 
-async def count_open(site: Site) -> int:
+async def count_open(casebook: Casebook) -> int:
     """The findings of all operations."""
-    return sum(lines for (_, state), lines in (await site.stores.casebook.counts()).items() if state == "open")
+    return sum(lines for (_, state), lines in (await casebook.counts()).items() if state == "open")
 
 
 class Repairs:

@@ -75,7 +75,7 @@ async def join_earlier_rejoin(run: Run, order: operations.Rejoin) -> Ended | Non
                 await asyncio.sleep(0.1)
             state = await run.state()
             whole = state.writer == site.name and state.sites[order.site].standing == "member"
-            if record and record.outcome == "done" and whole and not await count_open(site):
+            if record and record.outcome == "done" and whole and not await count_open(site.stores.casebook):
                 mine.counts = record.counts
                 remains = what_remains(await site.stores.casebook.conflicts())
                 return Ended("done", f"Rejoin {first.id} was running, and has ended. {remains}")

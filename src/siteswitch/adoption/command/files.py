@@ -12,8 +12,7 @@ from functools import partial
 
 from siteswitch.adoption.buckets.originals import Originals
 from siteswitch.adoption.buckets.records import Entry, originals_of, record_originals
-from siteswitch.adoption.command.job import Job, Refusal, patiently
-from siteswitch.adoption.tables.database import Tables
+from siteswitch.adoption.command.job import Job, patiently
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.keys import Head, Key
 from siteswitch.protocol.objects import described, recorded
@@ -63,7 +62,7 @@ class Files:
     async def lost_digests(self, file: File) -> list[bytes]:
         """For a file with no agreement on record: a failover may have lost its copy, and replayed the replacement."""
         key = file.head.key
-        return [] if file.agreed else list((await self._tables(self._job.site.name, key).lost_bodies(key)).values())
+        return [] if file.agreed else list((await self._job.at(self._job.site.name, key).lost_bodies(key)).values())
 
     async def own_headers(self, head: Head, *, copied_too: bool = True) -> dict[str, str] | None:
         """Only a file that came through the gateway, or is still as it was copied, has its own."""
@@ -161,7 +160,7 @@ class Files:
 
     async def _read(self, site: str, keys: Sequence[Key]) -> list[Entry]:
         parts = await self._job.site.stores_of(site).by_shard(
-            keys, lambda key: key, lambda _, part: originals_of(self._tables(site, part[0]).database, part)
+            keys, lambda key: key, lambda _, part: originals_of(self._job.at(site, part[0]).database, part)
         )
         return [entry for part in parts for entry in part]
 
@@ -169,13 +168,8 @@ class Files:
         await self._job.site.stores_of(site).by_shard(
             entries,
             lambda entry: entry[0],
-            lambda _, part: record_originals(self._tables(site, part[0][0]).database, part),
+            lambda _, part: record_originals(self._job.at(site, part[0][0]).database, part),
         )
-
-    def _tables(self, site: str, key: Key) -> Tables:
-        if tables := self._job.site.stores_of(site).tables(key):
-            return tables
-        raise Refusal("Only PostgreSQL's adapter can adopt tables and buckets.")
 
     def _blobs(self, site: str) -> Bodies:
         return self._job.site.stores_of(site).cells[0].bodies["blobs"]

@@ -14,6 +14,7 @@ from siteswitch.guard.write.writes import Writer
 from siteswitch.network.calls import Unreachable
 from siteswitch.operations.peer import await_marks
 from siteswitch.protocol.journal import Lane
+from siteswitch.protocol.keys import Key
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
 from siteswitch.runtime.retry import persist
@@ -46,8 +47,8 @@ class Job:
     """A sentence for each change that it has begun, added beforehand. A run that has any does not end `refused`."""
     _told_at: float = 0
 
-    def at(self, site: str) -> Tables:
-        if tables := self.site.stores_of(site).tables():
+    def at(self, site: str, key: Key | None = None) -> Tables:
+        if tables := self.site.stores_of(site).tables(key):
             return tables
         raise Refusal("Only PostgreSQL's adapter can adopt tables and buckets.")
 
