@@ -35,7 +35,7 @@ class Ending(NamedTuple):
 
     state: FindingState
     note: str = ""
-    """For people. No decision reads it."""
+    """For people. A decision reads only that of `lost_writes.KEY_REMOVED`."""
     stranded: Version = 0
     reason: Reason | None = None
 

@@ -15,6 +15,7 @@ from siteswitch.adoption.buckets.records import Entry, originals_of, record_orig
 from siteswitch.adoption.command.job import Job, patiently
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.keys import Head, Key
+from siteswitch.protocol.lost_writes import KEY_REMOVED
 from siteswitch.protocol.objects import described, recorded
 from siteswitch.protocol.originals import FINISHED, GIVEN_BACK, SOURCE, Original, beacon_of, is_original
 from siteswitch.protocol.requests import giving_up
@@ -181,7 +182,7 @@ def _parts(given_up: Finding, head: Head, agreed_at: Version) -> bool:
     The tombstone's request is not enough, since a full copy and a failover make tombstones with none.
     """
     return given_up.version == agreed_at or (
-        head.deleted and given_up.note == "removed" and given_up.version > agreed_at
+        head.deleted and given_up.note == KEY_REMOVED.note and given_up.version > agreed_at
     )
 
 

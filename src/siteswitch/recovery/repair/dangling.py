@@ -10,6 +10,7 @@ from siteswitch.guard.errors import ConditionFailed
 from siteswitch.protocol.cases import Finding, newest_by_key
 from siteswitch.protocol.findings import OPEN, Ending, by_key, end
 from siteswitch.protocol.keys import Head, Key, Link, Revision, Write
+from siteswitch.protocol.lost_writes import KEY_REMOVED
 from siteswitch.protocol.requests import giving_up
 from siteswitch.protocol.versions import Version, show
 from siteswitch.recovery.repair.means import Means, over, runs_of_rows
@@ -75,7 +76,7 @@ async def make_whole(means: Means, findings: Sequence[Finding], at_peer: bool) -
         # The request is remembered for two hours. The tombstone has it for good, unless a failover applied it.
         made = set(await rows.remembered(list(requests.values())))
         made |= {tombstone.data for tombstone in await rows.revisions([heads[key].version for key in keys])}
-        remedies.update({key: Ending("given_up", "removed") for key in keys if requests[key] in made})
+        remedies.update({key: KEY_REMOVED for key in keys if requests[key] in made})
 
     deleted = (key for key, head in heads.items() if head.deleted and head.version > found_at[key])
     await here.by_shard(deleted, lambda key: key, recall_removals)
@@ -192,7 +193,7 @@ async def _last_resort(means: Means, revision: Revision, head: Head, ours: list[
     versions = [
         r.version for r in await rows.history(head.key, data=False) if head.last_delete < r.version < head.version
     ]
-    left, ending = Revision(head.key, 0, deleted=True, data=request), Ending("given_up", "removed")
+    left, ending = Revision(head.key, 0, deleted=True, data=request), KEY_REMOVED
     passed_over: list[Finding] = []
     for version in versions:
         for older in await rows.revisions([version]):
