@@ -2,7 +2,7 @@
 
 ## The problem
 
-The harness writes its own report, so it cannot be the judge of that report. The checker was written from the brief and the
+The harness writes its own report, so it cannot be the judge of that report. The checker was written from the requirements and the
 public interface, before the harness first ran. It sees only what a client or an operator sees. An import rule keeps it so.
 
 ## The method

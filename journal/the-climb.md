@@ -1,6 +1,6 @@
 # The climb to full size
 
-The brief's site has 40 cells. The plan was to pass the whole run on 4, then on about 10, before paying for 40. This page is about
+The target site has 40 cells. The plan was to pass the whole run on 4, then on about 10, before paying for 40. This page is about
 the run itself, and about what four cells on real machines showed that no lab on one machine had.
 
 ## How a run is checked

@@ -1,6 +1,6 @@
 /*
  * One delete, three keepers and one reader whose store may lack the tombstone.
- * It follows protocol/leases.py, guard/reads.py and the end of guard/writes.py.
+ * It follows protocol/leases.py, guard/read/reads.py and `_acknowledge` in guard/write/writes.py.
  *
  * Each option of the loop is one atomic step, and any step may wait for ever, so every cut, crash and delay is covered.
  * Each macro that is tested with #ifdef removes one safeguard.

@@ -5,7 +5,7 @@ It found one wrong answer and one rebuild that never ended. Both are fixed. On t
 
 ## The promises
 
-| The brief or the manual promises | The record must not show |
+| The requirements or the manual promise | The record must not show |
 | --- | --- |
 | One site writes in an epoch, and the fence holds. | One epoch acknowledged at both sites, or a new write accepted at the standby |
 | A switch loses nothing. No failover with a complete report loses a carried put or a transaction. | An acknowledged write that the writer does not serve, or a carried put listed as lost |

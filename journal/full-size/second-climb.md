@@ -49,7 +49,7 @@ At `d2874237`, for 105 core-hours ([run-b-carried.json](run-b-carried.json)). **
 
 ## The full size
 
-**Question.** At the product's defaults, does the brief's site keep every promise through switches, a power cut, its repair and the loss of 1% of its machines, and where does the time go?
+**Question.** At the product's defaults, does the target site keep every promise through switches, a power cut, its repair and the loss of 1% of its machines, and where does the time go?
 Forty thin cells got through every phase, carried and bare. One full cell did too, but for a comparison on a machine that had a third of its cores. Neither says how long the slowest of forty full cells takes.
 
 At `cda834ff`, on 250 machines, for 635 core-hours ([run-c-second.json](run-c-second.json)). **It never reached its failover, so it is inconclusive.** Ten rules passed over 3.5 million recorded requests and none failed.

@@ -1,4 +1,4 @@
-"""The brief's emergency: rows arrive, their content and files do not, and then the writer is lost."""
+"""The typical emergency: rows arrive, their content and files do not, and then the writer is lost."""
 
 import time
 from collections import Counter

@@ -18,7 +18,7 @@ from siteswitch_lab.scale.steps import PLANTED, SKEWS
 _WHOLE_RATE = 0.999
 """Reads are counted by whole seconds on many machines, so the count of a wholly served load varies this much."""
 LINK = Link(0.08, 125e6)
-"""The brief's: 80 ms and 1,000 Mbit/s."""
+"""The target's link: 80 ms and 1,000 Mbit/s."""
 
 
 def figures(folder: Path, record: Record, link: Link = LINK) -> Figures:

@@ -1,5 +1,5 @@
 #!/bin/sh
-# A replica method for a Patroni cluster of two nodes, which never leaves the cluster without a copy. See docs/storage.md.
+# A replica method for a Patroni cluster of two nodes, which never leaves the cluster without a copy. See docs/stores.md.
 #
 # Patroni's data_dir is a symbolic link to a folder beside it, named copy-*. When Patroni "removes" a former primary's
 # data, it removes only that link. This script makes the new copy first, and only then removes the old one.
