@@ -231,6 +231,7 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [ways-in](checks/ways-in.md) | A recorded check through both gateways and Django |
 | [where-the-features-meet](checks/where-the-features-meet.md) | A move to a new site by the manual, and 0.7.0's other features beside a guest |
 | [reviews-of-the-last-features](checks/reviews-of-the-last-features.md) | What the reviews of 0.7.0's last features found, and which checks they eased |
+| [last-reviews-of-0.7.0](checks/last-reviews-of-0.7.0.md), [promises-of-0.7.0](checks/promises-of-0.7.0.md) | The last reviews and records of 0.7.0, and what it promises |
 | [long-checks](checks/long-checks.md) | How far the drills and the earlier bugs' scripts got |
 | [changed-tests-of-0.6.0](checks/changed-tests-of-0.6.0.md) | Which changed tests are as strict, and which are not |
 | [changed-tests-of-0.6.1](checks/changed-tests-of-0.6.1.md) | The same for 0.6.1 |

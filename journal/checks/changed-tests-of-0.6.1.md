@@ -18,7 +18,7 @@ An independent check read every removed or changed line of `git diff 3391a074..a
 | test_lost_keys, two deletes | Yes: one transaction again. The file is newer than bb02d296. It expects one delete to stand and the other to be a conflict, so it does not demand that such a transaction stays whole. |
 | test_rebooted_keepers, the early put | Yes. With its parcel it must be a conflict. With no parcel and an emptied witness it must stay open. Either way the page must be served. |
 | test_early_repair, `read` | Yes, for a key that must now answer 503. The body has 0.5 s to arrive, which the read used to wait for. Without that sleep the case fails. |
-| test_buckets, the archived object | **No.** The second `adopt` still goes through the proxy, so none meets a header that has vanished. test_bucket_changes covers one that is replaced. Add a direct `adopt`, with its count and headers. |
+| test_buckets, the archived object | **No.** The second `adopt` still goes through the proxy, so none meets a header that has vanished. test_bucket_changes covers one that is replaced. Since 0.7.0 it has a direct `adopt`, and a second test has the vanished header. |
 
 ## The rest
 

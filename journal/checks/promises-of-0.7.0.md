@@ -1,10 +1,10 @@
 # The promises of 0.7.0
 
-This is what the brief and the manual promise, as listed by a checker who wrote neither. Each promise of 0.6.0 keeps its id, and was looked for in today's manual. A promise may not be weakened to make a test pass.
+This is what the requirements and the manual promise, as listed by a checker who wrote neither. Each promise of 0.6.0 keeps its id, and was looked for in today's manual. A promise may not be weakened to make a test pass.
 
 ## What has narrowed since 0.6.0
 
-None has lapsed silently. Each of these is in the changelog or the guarantees.
+None has lapsed silently. Each of these is in the manual or the changelog.
 
 | Id | Now |
 | --- | --- |
@@ -27,7 +27,7 @@ None has lapsed silently. Each of these is in the changelog or the guarantees.
 - **C10** While the standby keeps up, a put that is too large to carry is acknowledged only once the standby has it.
 - **C11** With `at_risk_seconds`, a put that would go bare is refused while the standby trails by more, and from a failover until the rejoin. With 0, none is acknowledged before another place has it.
 - **M24** An armed failover fires once, on two places' evidence, and opens only with a ready standby, a complete report and a loss within its consent. If it declines, the old site resumes by itself.
-- **M25** Firing, declining, a new writer, a change of seats or an upgrade disarms it. Its hooks run only once consent holds.
+- **M25** Firing, declining, a new writer, a change of seats or an upgrade disarms it. Its `before` hooks run only once the new epoch is open, so they are no fence.
 - **M26** A failover opens writes once half of its cells are ready, and the others' requests wait.
 - **M27** A `health` hook makes a move wait for the application, or end `needs_attention`.
 - **P1** A guest has no vote and serves nothing. Its copy is throttled, and goes on after any crash or move.
@@ -43,7 +43,7 @@ None has lapsed silently. Each of these is in the changelog or the guarantees.
 - **O18** Rows and content can replicate by the journal alone, and that can be changed under load. The sites may have different versions of PostgreSQL.
 - **V4** From 0.7.0 on, a release runs beside the level before it, through moves, and can be rolled back until `upgrade --finish`.
 
-## The brief
+## The requirements
 
 - **B1** At most one data center accepts writes per epoch. Writes reaching the old side after the fence are refused, never silently kept.
 - **B2** A planned switchover loses no acknowledged write. Writes are refused for at most 60 seconds; otherwise the switch aborts cleanly.

@@ -30,7 +30,9 @@ that one conditional put wins over a version, that an unavailable file is in the
 
 The longest gap between acknowledged writes in a switch was 2.6 s. The load average was mostly 50 to 150 on 32 cores, so no time here is a measurement.
 
-**Not tried:** the scene `lone`, with no witness; TLS to the gateways; several cells; Cassandra; an adopted bucket; public files; a new site; a rolling upgrade; resends with idempotency keys.
+[Later runs](last-reviews-of-0.7.0.md#the-records) added host names, TLS and a deployment with no witness.
+
+**Not tried:** several cells; Cassandra; an adopted bucket; public files; a new site; a rolling upgrade; resends with idempotency keys.
 No run lost an acknowledged put, so the rule on unavailable files had no case to judge.
 
 ## A report that is asked for too early
