@@ -3,14 +3,15 @@
 import subprocess
 import sys
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 from urllib.parse import quote
 
 import tomli_w
 
-from siteswitch_lab import http
+from siteswitch_lab import configs, http
 from siteswitch_lab.errors import LabError
+from siteswitch_lab.folder import write_private
 from siteswitch_lab.lab import Lab
 from siteswitch_lab.waiting import wait_for
 
@@ -57,3 +58,9 @@ def serving(
             process.terminate()
     if process.returncode or "Traceback" in log.read_text():
         raise LabError(f"The gateway at {site} has failed:\n{log.read_text()[-4000:]}")
+
+
+def serving_plainly(lab: Lab, site: str, *, workers: int = 1) -> AbstractContextManager["subprocess.Popen[bytes]"]:
+    """With the site's own configuration, and the `settings`."""
+    text = configs.path_of(lab.folder, site).read_text() + settings(lab)
+    return serving(lab, site, write_private(configs.path_of(lab.folder, f"gateway-{site}"), text), workers=workers)

@@ -120,6 +120,8 @@ class Options(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """PostgreSQL's major version, or the first site's and then the others'."""
     superuser: bool = True
     """Without one, the harness has a role of its own in PostgreSQL, with only the rights that it needs."""
+    sql_connections: Count = 0
+    """What each database allows for an application, beyond the hundred that it has to spare."""
     store_tls: bool = False
     """The stores then take clients over TLS alone."""
     web: Annotated[int, Meta(ge=1, le=32)] | None = None

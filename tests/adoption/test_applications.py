@@ -7,13 +7,19 @@ is only unpacked, give that folder as MEDIAWIKI_ROOT.
 import asyncio
 import contextlib
 import itertools
+import json
 import os
+import re
 import signal
 import subprocess
+import sys
+from importlib import metadata
 from pathlib import Path
 
 import aiohttp
+import psutil
 import pytest
+from pools.fetch import WAGTAIL
 
 from siteswitch.stores.postgres.schemas import script
 from siteswitch_lab import configs, gateways
@@ -52,8 +58,12 @@ class Application:
     def close(self):
         for process in self._processes.values():
             if process.poll() is None:
+                jobs = psutil.Process(process.pid).children(recursive=True)  # A job has a group of its own.
                 os.killpg(process.pid, signal.SIGKILL)
                 process.wait()
+                for job in jobs:
+                    with contextlib.suppress(psutil.NoSuchProcess):
+                        job.kill()
 
     async def writer(self):
         """As a load balancer would find it."""
@@ -191,6 +201,168 @@ class MediaWiki(Application):
         return (await self.api(site, action="parse", oldid=saved, prop="wikitext"))["parse"]["wikitext"]
 
 
+class Python(Application):
+    """From PyPI. Its `install` makes the tables on the databases themselves, and it has no later migration."""
+
+    def environment(self, site):
+        return super().environment(site) | {"PYTHONPATH": f"{self.folder / 'packages'}:{self.folder}"}
+
+    def fetch(self, *wanted):
+        pip = [sys.executable, "-m", "pip", "install", "--quiet", "--target", self.folder / "packages"]
+        subprocess.run([*pip, *wanted], check=True)
+
+    async def install(self):
+        self.unpack()
+        for site in SITES:
+            database = self.app.lab.nodes(site, "rows")[0]
+            self.configure(site, database.host, database.port())
+            self.update(site)
+
+    async def migrate(self, site, port):
+        self.configure(site, self.hosts[site], port)
+        self.update(site)
+        self.configure(site, self.hosts[site], gateways.SQL_PORT)
+
+
+class Synapse(Python):
+    """A save is a message. It writes at REPEATABLE READ, and numbers its streams by sequences that no column owns."""
+
+    titles = "SELECT json::json->'content'->>'title' FROM site.event_json"
+    token = room = ""
+
+    def unpack(self):
+        self.fetch("matrix-synapse==1.167.1", "psycopg2-binary")
+        (self.folder / "signing.key").write_text(f"ed25519 lab {'A' * 43}")
+
+    def configure(self, site, host, port):
+        login = {"user": "site", "password": PASSWORD, "dbname": configs.DATABASE, "host": host, "port": port}
+        listener = {"port": WEB_PORT, "bind_addresses": [self.hosts[site]], "type": "http"}
+        settings = {
+            "server_name": "lab.test",
+            "report_stats": False,
+            "trusted_key_servers": [],
+            "federation_domain_whitelist": [],
+            "listeners": [listener | {"resources": [{"names": ["client"]}]}],
+            "database": {"name": "psycopg2", "args": login},
+            "media_store_path": str(self.folder / site / "media"),
+            "signing_key_path": str(self.folder / "signing.key"),
+            "macaroon_secret_key": "alike",
+            "enable_registration": True,
+            "enable_registration_without_verification": True,
+            "rc_message": {"per_second": 1000, "burst_count": 1000},
+        }
+        (self.folder / f"{site}.yaml").write_text(json.dumps(settings))
+
+    def update(self, site):
+        tool = [sys.executable, "-m", "synapse._scripts.update_synapse_database", "--run-background-updates"]
+        self.run(site, *tool, "--database-config", f"{site}.yaml")
+
+    def plain_server(self, site):
+        return [sys.executable, "-m", "synapse.app.homeserver", "-c", f"{site}.yaml"]
+
+    def server(self, site):
+        """It keeps rows in its memory, so it is a job, and starts afresh after each move."""
+        job = [sys.executable, "-m", "siteswitch", "-c", self.app.path_of(site), "run", f"--site={site}", "--"]
+        return [
+            "env",
+            "-u",
+            "PYTHONPATH",
+            *job,
+            "env",
+            f"PYTHONPATH={self.folder / 'packages'}",
+            *self.plain_server(site),
+        ]
+
+    async def api(self, site, method, path, **fields):
+        login = {"Authorization": f"Bearer {self.token}"} if self.token else {}
+        return await self.ask(site, method, f"/_matrix/client/v3{path}", headers=login, json=fields or None)
+
+    async def prepare(self, site):
+        account = {"password": PASSWORD, "auth": {"type": "m.login.dummy"}}
+        self.token = self.token or (await self.api(site, "POST", "/register", **account))["access_token"]
+        self.room = (await self.api(site, "POST", "/createRoom", name="Lore"))["room_id"]
+
+    async def save(self, site, title):
+        message = {"msgtype": "m.text", "body": text_of(title), "title": title}
+        return (await self.api(site, "PUT", f"/rooms/{self.room}/send/m.room.message/{title}", **message))["event_id"]
+
+    async def read(self, site, saved):
+        return (await self.api(site, "GET", f"/rooms/{self.room}/event/{saved}"))["content"]["body"]
+
+
+class Wagtail(Python):
+    """A save publishes a page, in a section that no other editor is using. test_wagtail.py has Django's package."""
+
+    titles = "SELECT title FROM site.wagtailcore_page"
+    accounts = """
+from django.test import Client
+from home.models import HomePage
+(client := Client()).force_login(User.objects.create_superuser("alice"))
+sections = [HomePage.objects.get(depth=2).add_child(instance=HomePage(title="Section", slug=n)).id for n in "abcde"]
+open("accounts", "w").write(" ".join(map(str, [client.cookies["sessionid"].value, *sections])))"""
+
+    def environment(self, site):
+        return super().environment(site) | {"DJANGO_SETTINGS_MODULE": f"config.settings.{site}"}
+
+    def unpack(self):
+        self.fetch(WAGTAIL, f"django=={metadata.version('django')}")
+        self.run(
+            "east",
+            "env",
+            "-u",
+            "DJANGO_SETTINGS_MODULE",
+            sys.executable,
+            "-m",
+            "wagtail.bin.wagtail",
+            "start",
+            "config",
+            ".",
+        )
+
+    def configure(self, site, host, port):
+        database = {"ENGINE": "django.db.backends.postgresql", "NAME": configs.DATABASE, "HOST": host, "PORT": port}
+        database |= {"USER": "site", "PASSWORD": PASSWORD, "ATOMIC_REQUESTS": True}
+        database |= {"CONN_MAX_AGE": None, "CONN_HEALTH_CHECKS": True}
+        (self.folder / f"config/settings/{site}.py").write_text(
+            "from .base import *\n"
+            f"SECRET_KEY, ALLOWED_HOSTS, DATABASES = 'alike', ['*'], {{'default': {database}}}\n"
+            "INSTALLED_APPS = list(dict.fromkeys([*INSTALLED_APPS, 'django.contrib.postgres']))\n"
+        )
+
+    def update(self, site):
+        self.run(site, sys.executable, "-B", "manage.py", "migrate")
+
+    async def install(self):
+        await super().install()
+        self.run("east", sys.executable, "-B", "manage.py", "shell", "-c", self.accounts)
+        session, *sections = (self.folder / "accounts").read_text().split()
+        self.headers = {"Cookie": f"sessionid={session}; csrftoken={'t' * 32}", "X-CSRFToken": "t" * 32}
+        self.sections = list(zip("abcde", sections, strict=True))
+
+    def server(self, site):
+        address = f"--bind={self.hosts[site]}:{WEB_PORT}"
+        return [sys.executable, "-B", "-m", "gunicorn", "config.wsgi", address, "--threads=4"]
+
+    plain_server = server
+
+    async def prepare(self, site):
+        await self.ask(site, "GET", "/")
+
+    async def save(self, site, title):
+        slug, number = section = self.sections.pop(0)
+        page = {"title": title, "slug": title, "search_description": text_of(title), "action-publish": "1"}
+        url = f"http://{self.hosts[site]}:{WEB_PORT}/admin/pages/add/home/homepage/{number}/"
+        try:
+            async with self.session.post(url, data=page, headers=self.headers, allow_redirects=False) as response:
+                assert response.status == 302
+        finally:
+            self.sections.append(section)
+        return f"/{slug}/{title}/"
+
+    async def read(self, site, saved):
+        return re.findall('name="description" content="(.*?)"', await self.ask(site, "GET", saved))[0]
+
+
 def text_of(title):
     return f"[[{title} and more]] " + "é" * (10_000_000 if title == "Large" else 5_000)
 
@@ -201,6 +373,8 @@ def text_of(title):
         pytest.param((Gitea, 2, 2), id="gitea briefly"),
         pytest.param((Gitea, 4, 30), id="gitea", marks=pytest.mark.long),
         pytest.param((MediaWiki, 4, 30), id="mediawiki", marks=pytest.mark.long),
+        pytest.param((Synapse, 4, 30), id="synapse", marks=pytest.mark.long),
+        pytest.param((Wagtail, 4, 30), id="wagtail", marks=pytest.mark.long),
     ],
 )
 def drill(request):
@@ -228,7 +402,7 @@ async def application(drill, app, tmp_path):
         for site, host in application.hosts.items():
             cache = [program("valkey-server"), "--bind", host, "--port", str(CACHE_PORT), "--save", ""]
             application.keep_running(site, "application-cache", cache)
-            stack.enter_context(gateways.serving(app.lab, site, app.path_of(site)))
+            stack.enter_context(gateways.serving(app.lab, site, app.path_of(site), workers=1 + (drill[1] > 2)))
         await application.install()
         yield application
 

@@ -24,7 +24,7 @@ from siteswitch_lab.judge.workload import Workload
 
 _COLUMNS = "id bigserial PRIMARY KEY, email text UNIQUE, about text, visits integer DEFAULT 0, joined timestamptz"
 _ROWS = "(email, about, joined) SELECT md5(n::text), repeat(md5(n::text), 6), now() FROM generate_series(1, {}) n"
-_DIGEST = "SELECT count(*), sum(hashtext(t::text)) FROM bench_large t"
+_DIGEST = "SELECT count(*), sum(hashtext(t::text)) FROM {} t"
 _CLIENTS = 64
 _LOAD_S = 5
 _LARGE = 200_000
@@ -45,12 +45,12 @@ class Bench:
         options = "-c search_path=public"
         return psycopg.connect(shard.primary, password=shard.password.reveal(), autocommit=True, options=options)
 
-    def create(self, table: str, rows: int) -> None:
+    def create(self, table: str, rows: int, columns: str = _COLUMNS, filling: str = _ROWS) -> None:
         for site in (self._trial.standby, self._trial.writer):
             with self.connect(site) as connection:
-                connection.execute(f"CREATE TABLE {table} ({_COLUMNS})")
+                connection.execute(f"CREATE TABLE {table} ({columns})")
         with self.connect(self._trial.writer) as connection:
-            connection.execute(f"INSERT INTO {table} {_ROWS.format(rows)}")
+            connection.execute(f"INSERT INTO {table} {filling.format(rows)}")
 
     def adopt(self, *arguments: str) -> float:
         path = self._trial.lab.config_path
@@ -98,12 +98,12 @@ class Bench:
         others_ms = percentiles_ms(taken) | {"max": round(1000 * max(taken))}
         return {"commit_s": round(commit_s, 1), "then_standby_s": round(standby_s, 1), "others_ms": others_ms}
 
-    def digests(self) -> set[object]:
+    def digests(self, table: str = "bench_large") -> set[object]:
         self._trial.settle(drained=True)
         found: set[object] = set()
         for site in self._trial.target.urls:
             with self.connect(site) as connection:
-                found.add(connection.execute(_DIGEST).fetchone())
+                found.add(connection.execute(_DIGEST.format(table)).fetchone())
         return found
 
 
@@ -161,7 +161,7 @@ def _measure(trial: Trial, guard: SyncGuard, rows: int) -> Figures:
         [f"UPDATE bench_large SET visits = -1 WHERE id > {n} AND id <= {n + 500}" for n in range(0, 20_000, 500)]
     )
     with bench.connect(trial.writer) as connection:
-        expected = connection.execute(_DIGEST).fetchone()
+        expected = connection.execute(_DIGEST.format("bench_large")).fetchone()
     cut_off(trial, trial.writer)
     failover = trial.require(trial.command("failover", "--to", trial.standby, "--via", trial.standby), "done")
     trial.fault("heal")

@@ -11,6 +11,7 @@ from siteswitch_lab.bench.carried import carried
 from siteswitch_lab.bench.cell import cell
 from siteswitch_lab.bench.centre import centre
 from siteswitch_lab.bench.commands import commands
+from siteswitch_lab.bench.commits import commits
 from siteswitch_lab.bench.death import death
 from siteswitch_lab.bench.emergency import emergency
 from siteswitch_lab.bench.fleet import fleet
@@ -36,6 +37,7 @@ _ALL = [
     cell,
     centre,
     commands,
+    commits,
     crowded_link,
     death,
     emergency,

@@ -2,18 +2,19 @@
 
 import asyncio
 import re
+from concurrent.futures import ThreadPoolExecutor
 
 import click
 import psutil
 from psycopg.conninfo import make_conninfo
 
 from siteswitch.guard import connect_sync
-from siteswitch_lab import configs, gateways
+from siteswitch_lab import gateways
 from siteswitch_lab.bench import gateway_files
 from siteswitch_lab.bench.adopt import Bench
 from siteswitch_lab.bench.base import Benchmark, Figures, benchmark
 from siteswitch_lab.binaries import program
-from siteswitch_lab.folder import run, write_private
+from siteswitch_lab.folder import run
 from siteswitch_lab.judge.trial import Trial
 from siteswitch_lab.judge.workload import Workload
 
@@ -23,6 +24,9 @@ SELECT id AS found, about FROM bench_large WHERE id = :id \gset
 \set wrong_answers_stop_the_run 1 / CASE WHEN :found = :id THEN 1 ELSE 0 END
 """
 _UPDATE = "UPDATE bench_large SET visits = visits + 1 WHERE id = 1 + {}"
+_BUSY_RATE, _BUSY_CLIENTS = 200, 40
+_SLOW = "--latency-limit=20"
+"""In ms. A read that had waited for the other site would mostly take longer."""
 
 
 def _measure(trial: Trial, bench: Bench, process: psutil.Process, seconds: int, clients: int) -> Figures:
@@ -31,25 +35,31 @@ def _measure(trial: Trial, bench: Bench, process: psutil.Process, seconds: int, 
     shard, figures = trial.lab.config().places[trial.writer].rows[0], Figures()
     environment = {"PGPASSWORD": shard.password.reveal(), "PGOPTIONS": "-c search_path=public"}
 
-    def pgbench(url: str, script: str, mode: str, clients: int) -> dict[str, float]:
-        command = [program("pgbench"), "-n", "-f-", f"-M{mode}", f"-c{clients}", f"-T{seconds}", url]
+    def pgbench(url: str, script: str, mode: str, clients: int, *more: str) -> dict[str, float]:
+        command = [program("pgbench"), "-n", "-f-", f"-M{mode}", f"-c{clients}", f"-T{seconds}", *more, url]
         before_s = sum(process.cpu_times()[:2])
         printed = run(command, feed=script, environment=environment)
-        count, ms = (float(re.findall(f"{name} ([0-9.]+)", printed)[0]) for name in ("processed:", "average ="))
+        count, ms = (float(re.findall(f"{name} ([0-9.]+)", printed)[0]) for name in ("processed:", "average[ =:]*"))
         cpu_us = round(1e6 * (sum(process.cpu_times()[:2]) - before_s) / count, 1)
-        return {"count": count, "mean_ms": ms} | ({"gateway_cpu_us": cpu_us} if url != shard.primary else {})
+        slow = {"slow": int(found[1])} if (found := re.search("latency limit: ([0-9]+)", printed)) else {}
+        return {"count": count, "mean_ms": ms} | slow | ({"gateway_cpu_us": cpu_us} if url != shard.primary else {})
 
     host = gateways.host_of(trial.lab, trial.writer)
     url = make_conninfo(shard.primary, host=host, port=gateways.SQL_PORT, sslmode="disable")
     for mode in ("simple", "extended", "prepared"):
         figures[f"{mode}_reads"] = pgbench(url, _READ, mode, clients)
     figures["direct_reads"] = pgbench(shard.primary, _READ, "prepared", clients)
-    figures["lone_reads"] = pgbench(url, _READ, "prepared", 1)
+    figures["lone_reads"] = pgbench(url, _READ, "prepared", 1, _SLOW)
     figures["lone_direct_reads"] = pgbench(shard.primary, _READ, "prepared", 1)
-    many, lone = (pgbench(url, _UPDATE.format(":client_id;\n"), "prepared", count) for count in (4 * clients, 1))
+    update = _UPDATE.format(":client_id;\n")
+    many, lone = (pgbench(url, update, "prepared", count) for count in (4 * clients, 1))
+    with ThreadPoolExecutor(1) as pool:  # They change the very rows that are read most, through the same process.
+        writing = pool.submit(pgbench, url, update, "prepared", _BUSY_CLIENTS, f"--rate={_BUSY_RATE}")
+        beside, busy = pgbench(url, _READ, "prepared", 1, _SLOW), writing.result()
+    figures["lone_reads_beside_commits"] = beside | {"commits": busy["count"]}
     with bench.connect(trial.writer) as connection:
         visits = connection.execute("SELECT sum(visits) FROM bench_large").fetchone()
-    trial.expect(visits == (many["count"] + lone["count"],), "each commit took effect once")
+    trial.expect(visits == (many["count"] + lone["count"] + busy["count"],), "each commit took effect once")
     figures |= {"commits": many, "lone_commits": lone, "library_commit_ms": bench.median_ms([_UPDATE.format(0)] * 9)}
     trial.expect(len(bench.digests()) == 1, "both sites have the same rows")
     bench.adopt("--remove")
@@ -69,8 +79,7 @@ def gateway(seconds: int, clients: int, files: int, large_mib: int) -> Benchmark
 
     def script(trial: Trial) -> Figures:
         lab, site = trial.lab, trial.writer
-        settings = configs.path_of(lab.folder, site).read_text() + gateways.settings(lab)
-        with gateways.serving(lab, site, write_private(configs.path_of(lab.folder, "gateway"), settings)) as started:
+        with gateways.serving_plainly(lab, site) as started:
             process = psutil.Process(started.pid)
             with connect_sync(lab.config(site), site) as guard:
                 figures = _measure(trial, Bench(trial, guard), process, seconds, clients)
