@@ -6,10 +6,12 @@ import contextlib
 import psutil
 import psycopg
 import pytest
+from prometheus_client.parser import text_string_to_metric_families
 from tests.adoption.test_gateway import TABLES, Gateways
 
+from siteswitch_lab import http
 from siteswitch_lab.errors import LabError
-from siteswitch_lab.gateways import serving, settings
+from siteswitch_lab.gateways import HTTP_PORT, host_of, serving, settings
 
 
 def sessions_of(process, port):
@@ -47,6 +49,32 @@ async def test_a_cancel_that_reaches_another_worker_stops_no_commit(app):
             await asyncio.to_thread(client.cancel_safe)
         await committing
     assert len(await app.agree("notes")) == 7
+
+
+async def test_the_metrics_count_each_workers_commits_and_wait_for_no_frozen_one(app):
+    def commits():
+        page = http.get(f"http://{host_of(app.lab, 'east')}:{HTTP_PORT}/metrics")
+        return {
+            sample.labels["worker"]: sample.value
+            for family in text_string_to_metric_families(page.decode())
+            for sample in family.samples
+            if sample.name == "siteswitch_guard_requests_total"
+            and (sample.labels["operation"], sample.labels["outcome"]) == ("commit", "ok")
+        }
+
+    gateways = Gateways(app)
+    with serving(app.lab, "east", app.path_of("east"), workers=3) as first:
+        for number in range(3):
+            with gateways.connect("east", autocommit=True) as client:
+                for _ in range(number + 1):
+                    client.execute("INSERT INTO notes VALUES (gen_random_uuid())")
+        assert commits() == {"0": 1, "1": 2, "2": 3}
+        (frozen := psutil.Process(first.pid).children()[0]).suspend()
+        try:
+            assert commits() in ({"0": 1, "1": 2}, {"0": 1, "2": 3})
+        finally:
+            frozen.resume()
+        assert commits() == {"0": 1, "1": 2, "2": 3}
 
 
 @pytest.mark.parametrize("killed", [0, 1])

@@ -21,6 +21,7 @@ from siteswitch.config import Config, ConfigError, Tls, split_address
 from siteswitch.frontends.gateway.cache import CacheEmptyingGuard
 from siteswitch.frontends.gateway.guarded import Guarded
 from siteswitch.frontends.gateway.listener import Listener
+from siteswitch.frontends.gateway.metrics import joined
 from siteswitch.frontends.gateway.migrations import Drafting
 from siteswitch.frontends.gateway.s3.operations import Operations
 from siteswitch.frontends.gateway.s3.service import Service
@@ -112,7 +113,7 @@ async def _serve(
         if addresses.migrations:
             serve_sql(Listener(*listen("migrations", addresses.migrations), partial(Drafting, guard, tables.database)))
         if addresses.http:
-            await serve_http(_Probes(guard, name).answer, _bind(addresses.http))
+            await serve_http(_Probes(guard, name, workers).answer, _bind(addresses.http))
         gc.freeze()
         await stop.wait()
         if workers:
@@ -148,6 +149,13 @@ def _bind(address: str) -> socket.socket:
 
 class _Probes(Front):
     site_header = "Siteswitch-Site"
+
+    def __init__(self, guard: Guard, site: str, workers: Workers | None) -> None:
+        super().__init__(guard, site)
+        self._workers = workers
+
+    async def metrics(self) -> bytes:
+        return joined(await self._workers.metrics()) if self._workers else await super().metrics()
 
     async def _probe(self, request: web.BaseRequest) -> web.StreamResponse:
         response = await super()._probe(request)

@@ -14,12 +14,18 @@ import traceback
 from collections.abc import Callable
 from contextlib import suppress
 
-_CLIENT = b"client"
-_MESSAGE_BYTES = 1024
+from prometheus_client import generate_latest
+
+_CLIENT, _METRICS = b"client", b"metrics"
+_MESSAGE_BYTES, _METRICS_BYTES = 1024, 1 << 20
+_METRICS_S = 1.0
 
 
 class Workers:
-    """As one of them sees them. A message has a socket: a client's, or one to close when its cancel has been sent."""
+    """As one of them sees them.
+
+    A message has a socket: a client's, one for the metrics, or one to close when its cancel has been sent.
+    """
 
     def __init__(self, count: int) -> None:
         self.number = 0
@@ -86,7 +92,13 @@ class Workers:
             message, descriptors, _, _ = socket.recv_fds(inbox, _MESSAGE_BYTES, 1)
             for descriptor in descriptors:
                 (link := socket.socket(fileno=descriptor)).setblocking(False)
-                welcome(link) if message == _CLIENT else cancel(message, link)
+                if message == _CLIENT:
+                    welcome(link)
+                elif message == _METRICS:
+                    with link, suppress(OSError):
+                        link.send(generate_latest())
+                else:
+                    cancel(message, link)
 
         asyncio.get_running_loop().add_reader(inbox, take)
 
@@ -105,10 +117,29 @@ class Workers:
         ours, theirs = socket.socketpair()
         with ours:
             with theirs:
-                for number in set(range(len(self._inboxes))) - {self.number}:
+                for number in self._others_numbers():
                     self._send(number, packet[:_MESSAGE_BYTES], theirs)
             ours.setblocking(False)
             await asyncio.get_running_loop().sock_recv(ours, 1)
+
+    async def metrics(self) -> dict[int, bytes]:
+        """Each one's own page, by its number. One that is too far behind to answer is left out."""
+        pages = {self.number: generate_latest()}
+
+        async def ask(number: int) -> None:
+            ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+            with ours, suppress(OSError):
+                with theirs:
+                    self._send(number, _METRICS, theirs)
+                ours.setblocking(False)
+                async with asyncio.timeout(_METRICS_S):
+                    pages[number] = await asyncio.get_running_loop().sock_recv(ours, _METRICS_BYTES)
+
+        await asyncio.gather(*map(ask, self._others_numbers()))
+        return pages
+
+    def _others_numbers(self) -> set[int]:
+        return set(range(len(self._inboxes))) - {self.number}
 
     def _send(self, number: int, message: bytes, link: socket.socket) -> bool:
         (inbox := self._inboxes[number][1]).setblocking(False)

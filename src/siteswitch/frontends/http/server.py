@@ -104,6 +104,10 @@ class Front(ABC):
     def answered(self, method: str, status: int, seconds: float) -> None:  # noqa: B027
         """Called for each request, for metrics."""
 
+    async def metrics(self) -> bytes:
+        """The page at `/metrics`."""
+        return prometheus_client.generate_latest()
+
     async def answer(self, request: web.BaseRequest) -> web.StreamResponse:
         started = time.perf_counter()
         if ordinary := ordinary_of(request):
@@ -155,7 +159,7 @@ class Front(ABC):
             self.turns.note_use()
         if asked == "metrics":
             content_type = prometheus_client.CONTENT_TYPE_LATEST
-            return web.Response(body=prometheus_client.generate_latest(), headers={"Content-Type": content_type})
+            return web.Response(body=await self.metrics(), headers={"Content-Type": content_type})
         if "prompt" in request.query and self.turns.is_starved:
             raise Problem(503, "This process is being kept from running. Its machine is overloaded, or swapping.")
         if "prompt" in request.query and self.guard.reader.giving_way.is_due():
