@@ -151,6 +151,12 @@ class Transactions:
         await self._writer.admission.expect()
         raise Unavailable("The connection does not lead to this site's database.")
 
+    async def codeless(self, oids: list[int], challenge: str) -> list[int]:
+        """Those of these tables whose rows can be read without running their owners' code. See sql/codeless.sql."""
+        with asking_the_database():
+            tables = self._site.stores.tables()
+            return list(await tables.call("codeless_among", oids, challenge)) if tables and oids else []
+
     async def prepare(self) -> bytes:
         """Returns the sealing key."""
         await self._floors()

@@ -11,6 +11,7 @@ class Proofs:
 
     def __init__(self, challenge: str) -> None:
         """The challenge is the database's, and names the transaction and its server."""
+        self.challenge = challenge
         self._proofs = {purpose: int.from_bytes(secrets.token_bytes(8), signed=True) for purpose in _PURPOSES}
         texts = (f"{challenge} {purpose} {proof}" for purpose, proof in self._proofs.items())
         self.digests = [hashlib.sha256(text.encode()).digest() for text in texts]

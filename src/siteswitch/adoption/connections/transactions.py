@@ -381,6 +381,15 @@ async def _rows(connection: Any, proofs: Proofs | None) -> Sequence[Row]:
     return await query(connection, sql, proofs.of("read")) if proofs else []
 
 
+async def _note_codeless(connection: Any, on_loop: OnLoop, proofs: Proofs) -> None:
+    [(held,)] = await query(connection, "SELECT siteswitch_tables.tables_held_still({})", proofs.of("read"))
+    if held is not None:
+        oids = await on_loop(lambda journal: journal.codeless([*map(int, held.split())], proofs.challenge))
+        await query(
+            connection, f"SELECT FROM siteswitch_tables.note_codeless(ARRAY{oids}::bigint[], {{}})", proofs.of("read")
+        )
+
+
 async def _changes(connection: Any, on_loop: OnLoop, migration: bool) -> _Changes:
     settings = """SELECT CASE WHEN current_setting('transaction_read_only') = 'off'
                               THEN current_setting('siteswitch.watched', true) END AS a,
@@ -402,6 +411,8 @@ async def _changes(connection: Any, on_loop: OnLoop, migration: bool) -> _Change
     if (watched == "on" or was_reset) and installed:
         [(challenge,)] = await query(connection, "SELECT siteswitch_tables.hand_over()")
         proofs = await on_loop(partial(Transactions.proofs, challenge=challenge))
+        if isolation != "read committed":
+            await _note_codeless(connection, on_loop, proofs)
     rows = await _rows(connection, proofs)
     unverified, deletes, moved = "{}", False, "{}"
     if (wrote or tried) and installed:

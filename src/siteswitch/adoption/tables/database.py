@@ -40,6 +40,7 @@ _SCRIPTS = (
     "access",
     "paths",
     "confining",
+    "codeless",
     "reproducing",
     "generated",
     "checks",

@@ -17,12 +17,15 @@ BEGIN
     RETURN concat_ws(' ', pg_current_xact_id(), server_life());
 END $$;
 
+CREATE FUNCTION is_own_challenge(challenge text) RETURNS boolean LANGUAGE sql STABLE
+RETURN challenge = concat_ws(' ', split_part(challenge, ' ', 1)::xid8, server_life());
+
 -- False if the challenge is another server's.
 CREATE FUNCTION expect_proofs(challenge text, digests bytea[]) RETURNS boolean LANGUAGE plpgsql WITH SETTINGS AS $$
 DECLARE
     asking xid8 := split_part(challenge, ' ', 1);
 BEGIN
-    IF challenge <> concat_ws(' ', asking, server_life()) THEN
+    IF NOT is_own_challenge(challenge) THEN
         RETURN false;
     END IF;
     SET LOCAL synchronous_commit = off;  -- A proof need not outlast its transaction's server.

@@ -40,15 +40,9 @@ EXCEPTION WHEN lock_not_available THEN
 END $$;
 
 -- The planner evaluates what is constant in the expressions of a table's indexes and statistics, and of its children's.
-CREATE FUNCTION reading_runs_code(of regclass) RETURNS boolean LANGUAGE plpgsql AS $$
+CREATE FUNCTION has_code_for_reads(of regclass) RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM take_rights(of);
-    EXECUTE format('LOCK ONLY %s IN ACCESS SHARE MODE', of);
-    IF NOT holds_off_new_code() THEN  -- It comes first, so that the catalog is read in a later snapshot.
-        RETURN true;
-    END IF;
-    RETURN current_setting('transaction_isolation') <> 'read committed'  -- An older snapshot shows an older catalog.
-        OR EXISTS (SELECT FROM pg_index WHERE indrelid = of AND (is_code(indexprs) OR is_code(indpred)))
+    RETURN EXISTS (SELECT FROM pg_index WHERE indrelid = of AND (is_code(indexprs) OR is_code(indpred)))
         OR EXISTS (SELECT FROM pg_statistic_ext WHERE stxrelid = of AND is_code(stxexprs))
         OR EXISTS (SELECT FROM pg_inherits WHERE inhparent = of)
         OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = of AND atttypid >= 16384 AND (
@@ -57,10 +51,21 @@ BEGIN
                        WHERE castsource = base_type(atttypid) AND p.oid >= 16384 AND lanname NOT IN ('c', 'internal') OFFSET 0)));
 END $$;
 
+CREATE FUNCTION reading_runs_code(of regclass) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM take_rights(of);
+    EXECUTE format('LOCK ONLY %s IN ACCESS SHARE MODE', of);
+    IF NOT holds_off_new_code() THEN  -- It comes first, so that the catalog is read in a later snapshot.
+        RETURN true;
+    END IF;
+    RETURN reads_a_snapshot() AND NOT is_known_codeless(of)  -- An older snapshot shows an older catalog.
+        OR has_code_for_reads(of);
+END $$;
+
 -- For a statement that gives each column its value, with triggers and rules off.
 CREATE FUNCTION writing_runs_code(of regclass) RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
-    IF reading_runs_code(of) THEN
+    IF reading_runs_code(of) OR reads_a_snapshot() THEN
         RETURN true;
     END IF;
     RETURN EXISTS (SELECT FROM pg_constraint WHERE conrelid = of AND is_code(conbin))
@@ -107,16 +112,18 @@ DECLARE
                          current_setting(''siteswitch.images'')::jsonb[]) WITH ORDINALITY r (name, image, n)', room);
 BEGIN
     INSERT INTO pending VALUES ('confined', owner::oid, depth);
-    PERFORM define_quietly(format('CREATE SCHEMA %s; GRANT ALL ON SCHEMA %1$s TO %s', room, owner));
+    PERFORM forget_codeless();
+    PERFORM define_quietly(format('CREATE SCHEMA %s; GRANT USAGE ON SCHEMA %1$s TO %s', room, owner));
     FOR source IN SELECT r.*, relowner FROM unnest(relations) WITH ORDINALITY r (of, n) JOIN pg_class ON oid = of ORDER BY n LOOP
         sources := sources || CASE source.relowner WHEN owner THEN room || '.t' || source.n ELSE source.of::text END;
         PERFORM define_quietly(format('CREATE VIEW %s AS TABLE %s; GRANT SELECT, INSERT, UPDATE, DELETE ON %1$s TO %3$s',
                                       sources[source.n], source.of, owner)) WHERE source.relowner = owner;
     END LOOP;
-    PERFORM define_quietly(format(
+    PERFORM define_quietly(format(  -- While a schema is open, each GRANT costs a look at every table: `expect_no_exposure`.
         'CREATE FUNCTION %1$s.run(text[], jsonb[]) RETURNS TABLE (name text, image jsonb) LANGUAGE plpgsql SECURITY DEFINER
          SET search_path = pg_catalog, pg_temp SET row_security = on AS %2$L;
-         GRANT EXECUTE ON FUNCTION %1$s.run TO PUBLIC; ALTER FUNCTION %1$s.run OWNER TO %3$s; REVOKE CREATE ON SCHEMA %1$s FROM %3$s',
+         GRANT EXECUTE ON FUNCTION %1$s.run TO PUBLIC;
+         GRANT CREATE ON SCHEMA %1$s TO %3$s; ALTER FUNCTION %1$s.run OWNER TO %3$s; REVOKE CREATE ON SCHEMA %1$s FROM %3$s',
         room, format('BEGIN PERFORM set_config(key, value, true) FROM jsonb_each_text(%L); %s EXECUTE %L USING $1, $2; END',
                      settings, CASE WHEN relations <> '{}' THEN 'RETURN QUERY' END, joined(parts, sources)), owner));
     IF only_reads AND NOT pg_has_role(session_user, current_user, 'MEMBER') THEN

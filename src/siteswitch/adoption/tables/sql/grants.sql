@@ -7,7 +7,7 @@ GRANT EXECUTE ON FUNCTION challenge, hand_over, offer_settings, began_in_time, v
 -- It has only its caller's rights. Rows are placed through it as their table's owner.
 GRANT EXECUTE ON FUNCTION under_settings TO PUBLIC;
 -- With the guard's proof.
-GRANT EXECUTE ON FUNCTION note, note_files, rows_to_carry, add_revisions, seal_rows TO PUBLIC;
+GRANT EXECUTE ON FUNCTION note, note_files, tables_held_still, note_codeless, rows_to_carry, add_revisions, seal_rows TO PUBLIC;
 -- For a table's owner, or one who sees every row.
 GRANT EXECUTE ON FUNCTION keep_drafts, note_drafted_tables, take_heads, take_writers_rows, latest_note, other_changes, used_tables, written_since,
     head_version TO PUBLIC;

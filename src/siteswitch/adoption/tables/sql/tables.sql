@@ -54,6 +54,7 @@ CREATE INDEX ON drawn (sequence, number);
 -- What each open transaction has left to do. As a table, it follows savepoints.
 --   changed, observed  the application changed a row; or a table that is only observed, and `name` says how
 --   arrived, removed   a head changed by other means; the kind's token must change
+--   codeless           see codeless.sql
 --   confined           code runs as the role `kind`, within `name` other such calls
 --   copying            `adopt` carries rows that it has not changed
 --   fitting            the harness itself is changing the kind's table
