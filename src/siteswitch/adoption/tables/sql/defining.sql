@@ -35,7 +35,7 @@ END $$;
 
 CREATE FUNCTION watch_defining() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
 BEGIN
-    -- For `vet_rows`. No lock on a relation would show it that a function was made, or that a table was dropped.
+    -- For `vet_commit`. No lock on a relation would show it that a function was made, or that a table was dropped.
     IF TG_EVENT = 'sql_drop' THEN
         PERFORM pg_advisory_xact_lock_shared(21335, -31) FROM pg_event_trigger_dropped_objects() WHERE original AND NOT is_temporary;
     ELSIF TG_EVENT = 'ddl_command_end' THEN

@@ -107,14 +107,7 @@ BEGIN
     END IF;
     backend := backend_name(pg_backend_pid(), pg_current_xact_id()::xid);
     placings := counted;
-    partial := EXISTS (
-        SELECT FROM pg_locks l WHERE pid = pg_backend_pid() AND CASE
-            WHEN locktype = 'advisory' THEN (classid, objid) = (21335, (-31)::oid)  -- See `watch_defining`.
-            WHEN locktype = 'relation' AND mode NOT IN ('AccessShareLock', 'RowShareLock') THEN EXISTS (
-                SELECT FROM pg_class c WHERE oid = l.relation AND relkind IN ('r', 'f', 'm') AND relpersistence = 'p'
-                  AND relnamespace NOT IN ('siteswitch'::regnamespace, 'siteswitch_tables'::regnamespace)
-                  AND relname !~ '^siteswitch_twins' AND NOT EXISTS (SELECT FROM adopted a WHERE enforced AND a.relation = c.oid)
-                OFFSET 0) END);
+    partial := kept('partial') IS DISTINCT FROM 'false';  -- By `vet_commit`, after the last of the application's statements.
 END $$;
 
 -- For the scribe. A transaction leaves the list of those that run before it frees its locks, and the next statement then sees

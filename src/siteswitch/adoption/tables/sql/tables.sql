@@ -59,6 +59,7 @@ CREATE INDEX ON drawn (sequence, number);
 --   copying            `adopt` carries rows that it has not changed
 --   fitting            the harness itself is changing the kind's table
 --   measured, refused  see `observe`
+--   partial            `name` says whether it has changed more than adopted rows. See `vet_commit`.
 --   truncated          see truncating.sql
 --   notes, numbers     `name` has the JSON that the transaction's rows will carry; so it does for `settings`
 --   tried              the application ran a DELETE, whether or not a row matched

@@ -168,18 +168,29 @@ END $$;
 
 -- The guard calls this in each transaction that has written. Its locks say which tables and sequences it has touched.
 -- Returns why it must not commit, if so, `rekeyed` for each of those tables that has changed, whether it ran a DELETE,
--- and `moved_numbers`.
+-- and `moved_numbers`. It also keeps for `vet_rows` whether the transaction is partial: to read `pg_locks` takes longer with
+-- every transaction that is open, so a commit does that once.
 CREATE FUNCTION vet_commit(OUT refusal text, OUT unverified text, OUT deletes boolean, OUT numbers text)
 LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
 DECLARE
     written regclass[];
     altered regclass[];
+    touched oid[];
+    defines boolean;
 BEGIN
     SELECT array_agg(relation) FILTER (WHERE mode = 'RowExclusiveLock'),
            array_agg(relation) FILTER (WHERE mode IN ('ShareRowExclusiveLock', 'AccessExclusiveLock') AND locktype = 'relation'),
-           bool_or(locktype = 'advisory')
-    INTO written, altered, deletes FROM pg_locks
-    WHERE pid = pg_backend_pid() AND (locktype = 'relation' OR (locktype, classid, objid) = ('advisory', 21335, (-25)::oid));
+           array_agg(relation) FILTER (WHERE mode NOT IN ('AccessShareLock', 'RowShareLock') AND locktype = 'relation'),
+           bool_or(locktype = 'advisory' AND objid = (-25)::oid),
+           bool_or(locktype = 'advisory' AND objid = (-31)::oid)  -- See `watch_defining`.
+    INTO written, altered, touched, deletes, defines FROM pg_locks
+    WHERE pid = pg_backend_pid() AND (locktype = 'relation' OR (locktype, classid) = ('advisory', 21335));
+    IF EXISTS (SELECT FROM pending WHERE xid = pg_current_xact_id() AND what = 'changed') THEN
+        PERFORM keep('partial', to_jsonb(defines OR EXISTS (
+            SELECT FROM pg_class c WHERE oid = ANY (touched) AND relkind IN ('r', 'f', 'm') AND relpersistence = 'p'
+              AND relnamespace NOT IN ('siteswitch'::regnamespace, 'siteswitch_tables'::regnamespace)
+              AND relname !~ '^siteswitch_twins' AND NOT EXISTS (SELECT FROM adopted a WHERE enforced AND a.relation = c.oid OFFSET 0))));
+    END IF;
     SELECT format(CASE WHEN has_parent THEN '%s is a partition or a child table, whose changes are not copied. Detach it.'
                   ELSE 'The triggers that copy %s to the other site have been disabled. Run `siteswitch adopt`.' END,
                   substr(kind, 7))
