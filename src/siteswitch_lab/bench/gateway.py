@@ -13,6 +13,7 @@ from siteswitch_lab import gateways
 from siteswitch_lab.bench import gateway_files
 from siteswitch_lab.bench.adopt import Bench
 from siteswitch_lab.bench.base import Benchmark, Figures, benchmark
+from siteswitch_lab.bench.usage import cpu_seconds
 from siteswitch_lab.binaries import program
 from siteswitch_lab.folder import run
 from siteswitch_lab.judge.trial import Trial
@@ -36,11 +37,11 @@ def _measure(trial: Trial, bench: Bench, process: psutil.Process, seconds: int, 
     environment = {"PGPASSWORD": shard.password.reveal(), "PGOPTIONS": "-c search_path=public"}
 
     def pgbench(url: str, script: str, mode: str, clients: int, *more: str) -> dict[str, float]:
-        command = [program("pgbench"), "-n", "-f-", f"-M{mode}", f"-c{clients}", f"-T{seconds}", *more, url]
-        before_s = sum(process.cpu_times()[:2])
-        printed = run(command, feed=script, environment=environment)
+        command = [program("pgbench"), "-n", "-f-", f"-M{mode}", f"-c{clients}", f"-T{seconds}", *more]
+        before_s = cpu_seconds(process.pid)
+        printed = run([*command, f"-j{1 + len(process.children())}", url], feed=script, environment=environment)
         count, ms = (float(re.findall(f"{name} ([0-9.]+)", printed)[0]) for name in ("processed:", "average[ =:]*"))
-        cpu_us = round(1e6 * (sum(process.cpu_times()[:2]) - before_s) / count, 1)
+        cpu_us = round(1e6 * (cpu_seconds(process.pid) - before_s) / count, 1)
         slow = {"slow": int(found[1])} if (found := re.search("latency limit: ([0-9]+)", printed)) else {}
         return {"count": count, "mean_ms": ms} | slow | ({"gateway_cpu_us": cpu_us} if url != shard.primary else {})
 
@@ -74,12 +75,13 @@ def _measure(trial: Trial, bench: Bench, process: psutil.Process, seconds: int, 
 @click.option("--clients", type=click.IntRange(1, 20), default=8, show_default=True, help="Four times as many commit.")
 @click.option("--files", type=click.IntRange(0), default=1000, show_default=True, help="Of 16 KB. With 0, only SQL.")
 @click.option("--large-mib", type=click.IntRange(1, 1024), default=1024, show_default=True, help="One large file's.")
-def gateway(seconds: int, clients: int, files: int, large_mib: int) -> Benchmark:
+@click.option("--workers", type=click.IntRange(1, 8), default=1, show_default=True, help="The gateway's processes.")
+def gateway(seconds: int, clients: int, workers: int, files: int, large_mib: int) -> Benchmark:
     """Time reads, one-row commits and files through `siteswitch gateway`, beside the stores' and the library's own."""
 
     def script(trial: Trial) -> Figures:
         lab, site = trial.lab, trial.writer
-        with gateways.serving_plainly(lab, site) as started:
+        with gateways.serving_plainly(lab, site, workers=workers) as started:
             process = psutil.Process(started.pid)
             with connect_sync(lab.config(site), site) as guard:
                 figures = _measure(trial, Bench(trial, guard), process, seconds, clients)
