@@ -99,3 +99,10 @@ def test_journal_reads_every_intent_back(bench, module_lab):
 
 def test_report_lists_the_lost_keys(bench):
     assert bench("report", "--rate", "100", "--keys", "300")["findings"]["dangling"] > 0
+
+
+@pytest.mark.long
+def test_commits_are_checked_through_a_switch_and_a_failover(judged):
+    result = judged("bench", "commits", "--rate", "50", "--seconds", "2")
+    assert result["outcomes"]["acknowledged"] > 0
+    assert set(result["gap_seconds"]) == {"switch", "failover"}
