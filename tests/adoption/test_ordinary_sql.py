@@ -46,6 +46,20 @@ async def test_truncate_leaves_a_tombstone_for_each_row_and_restarts_no_numbers(
     assert await app.rows("west", live) == [(2,)]
 
 
+async def test_a_truncation_fails_no_snapshot_that_began_after_it(app):
+    auditors = [node.name for node in app.lab.nodes(app.writer, "auditor")]
+    async with app.guard() as opened, app.connect() as connection:
+        app.lab.kill(*auditors)
+        try:
+            await app.write("TRUNCATE events")
+            await connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO events VALUES (-3)")
+            await app.sql(app.writer, "SELECT siteswitch_tables.note_storage()")  # As an auditor does twice a second.
+            await opened.commit(connection)
+        finally:
+            app.lab.start(*auditors)
+    assert len(await app.agree("events")) == 1
+
+
 @pytest.mark.parametrize("table_was_empty", [False, True])
 async def test_truncate_takes_no_row_that_its_snapshot_did_not_show(app, table_was_empty):
     await app.write("TRUNCATE events" if table_was_empty else "INSERT INTO events VALUES (-1)")

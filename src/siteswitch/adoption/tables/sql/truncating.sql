@@ -28,6 +28,18 @@ BEGIN
         UNION SELECT name FROM pending WHERE xid = pg_current_xact_id() AND what = 'changed' AND kind = of_kind) gone (name);
 END $$;
 
+-- TRUNCATE gives its table a new file. Were that left to `note_storage`, the table's row in `adopted` would change a moment
+-- later, and fail the commit of a REPEATABLE READ transaction that had met no other. With no column changed, it is no rewrite.
+CREATE FUNCTION note_new_files(altered regclass[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    UPDATE adopted a SET verified = jsonb_set(verified, '{storage}', due.storage) FROM (
+        SELECT kind, present->'storage' AS storage FROM changes c JOIN adopted t USING (kind)
+        WHERE c.relation = ANY (altered) AND NOT changed AND verified->'table' = present->'table'
+          AND verified->'storage' <> present->'storage' AND (verified->'storage') - 'file' = (present->'storage') - 'file'
+        FOR NO KEY UPDATE OF t SKIP LOCKED) due
+    WHERE a.kind = due.kind;
+END $$;
+
 -- TRUNCATE also removes the rows that its transaction's snapshot does not show, and those would get no tombstones. So the
 -- guard takes what that snapshot showed, and compares it with the present on a connection of its own. The lock keeps that still.
 CREATE FUNCTION truncations() RETURNS text LANGUAGE sql SECURITY DEFINER WITH SETTINGS AS $$

@@ -227,6 +227,9 @@ BEGIN
         WHERE classid = 'pg_class'::regclass AND objid = ANY ((written || altered)::oid[])
         AND refclassid = 'pg_class'::regclass AND deptype IN ('a', 'i'));
     PERFORM mend_loose(written || altered, altered);
+    IF deletes AND altered IS NOT NULL THEN
+        PERFORM note_new_files(altered);
+    END IF;
     SELECT coalesce(jsonb_object_agg(kind, rekeyed), '{}') INTO unverified FROM changes
     WHERE relation = ANY (written || altered) AND changed;
     PERFORM note_lead(ARRAY[key]) FROM jsonb_each(unverified::jsonb), fence WHERE value = 'true' AND writable;
