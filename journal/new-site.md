@@ -42,16 +42,20 @@ A guest gets no subscription, whose slot would hold the writer's log without bou
 - **Rows** above either member's mark come with the revisions beneath them. Going by the source's mark alone, a failover to a trailing standby left the guest with no row at all.
 - **Adopted tables** are filled by the guest's auditors once the operator has created them, so that there are two whole copies at the trade. Running `adopt` afterwards would have left a gap.
 
-[rate.py](new-site/rate.py) fills a guest with 3,684 files (2,500 MB, median 300 KB) across 80 ms and 1,000 Mbit/s. This is one run, at a load average of about 90 on 32 cores. The rates are bytes on the link.
+[rate.py](new-site/rate.py) fills a guest with 3,684 files (2,500 MB, median 300 KB) across 80 ms and 1,000 Mbit/s. The rates are bytes on the link, and the target is 80% of the link's.
+There are two runs on 32 cores: the first at a load average of about 90, and the second with nothing else running.
 
-| Limit | Mbit/s |
-| --- | --- |
-| `--mbit 100` | 96 |
-| `--mbit 400` | 401 |
-| `--mbit 1000` | Not measured. The copy ended, but that run's files compressed, so the script waited for bytes that never came. It has been corrected since. |
-| The link | 1,000 |
-| The disk, synced every 40 MiB | 6,036 |
-| Uploading the same files through Lorewiki, 16 at once, with both sites' stores on that disk | 301 |
+| Mbit/s | Busy machine | Quiet machine |
+| --- | --- | --- |
+| `--mbit 100` | 96 | 100 |
+| `--mbit 400` | 401 | 392 |
+| `--mbit 1000` | Not measured: that run's files compressed, so the script waited for bytes that never came. | 1,001 |
+| The link | 1,000 | 1,000 |
+| The disk, synced every 40 MiB | 6,036 | 17,104 |
+| Uploading the same files through Lorewiki, 16 at once, with both sites' stores on that disk | 301 | 1,128 |
+
+So the link is the limit, and the disk has 17 times as much. The last rate is of about 13 s, and the link's counter is read only so often, which is how it can pass 1,000.
+The guest was ready after 1.001 times the files' bytes had been sent. The stores took uploads little faster than this link, so a faster one may well find them the limit. None was tried.
 
 ## Wrong guesses
 

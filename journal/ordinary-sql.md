@@ -20,6 +20,8 @@ A study had said that the heads also solve REPEATABLE READ, where `TRUNCATE` rem
 No function can take a newer snapshot there. So the guard compares a digest of the heads with the present ones, on its own connection, while the table's lock keeps them still. If they differ, the client is told to run it again.
 The highest version would not do as a digest, since transactions commit out of their versions' order.
 
+A truncated table has a new file, which an auditor used to note a moment later. That changed the table's row in `adopted`, and so failed, with 40001, a REPEATABLE READ commit that had met no other. The differential test caught it once, on a busy machine. The truncating commit now notes the file itself.
+
 `RESTART IDENTITY` sets a sequence back, which is put right as any such change is. That differs from plain PostgreSQL, and keeps the promise that no number is handed out twice.
 
 ## Unlogged tables
@@ -47,8 +49,22 @@ Locks needed nothing more: a site that does not write [already grants none](../d
 
 `adopt --observe` now also counts transactions that are too large or leave a `WITH HOLD` cursor, and names what nothing would copy. It still cannot tell of a `TRUNCATE` of too many rows, of a key that is too long, or of a migration that would be refused.
 
-## Synapse is not yet proven
+## What stays refused
 
-[A patch](variants/synapse-and-wagtail-drills.patch) adds stock Synapse 1.167.1 and Wagtail to the drills behind the gateway, and a script that times a page and a save of each beside plain PostgreSQL's.
-On a plain server, both install, save and read, and the checks of `adopt` find nothing against their 177 and 53 tables but missing keys, which `--add-keys` gives.
-Synapse's drill has run once on a lab. `adopt --observe --add-keys` passed, and `adopt` stopped at the unlogged tables above. It has not run since that fix, so no move has been tried under it. Wagtail's drill and the script have not run on a lab at all.
+[Stock Synapse and Wagtail](real-applications.md) need neither of these. Each is refused with its cause, and has a test of that. What follows is reasoned, and nothing of it was built.
+
+**SERIALIZABLE.** PostgreSQL may refuse such a transaction at its `COMMIT`, but a failover applies it from the moment that it has its place. So its verdict must come before the place.
+Only `PREPARE TRANSACTION` gives that: a prepared transaction is never the one that is cancelled. It would take:
+
+- `max_prepared_transactions`, a second flush for each commit, and a refusal of `NOTIFY` and temporary tables in such a transaction.
+- A seal in two parts. The revisions must be added before the `PREPARE`, and so need their versions before the place, as a large transaction's do. The fence must be passed after it, from another session.
+- Someone to end a prepared transaction whose guard has died, since it keeps its locks across a restart. The census, the gate's closing and the rejoin all look for backends, and it has none.
+- Keeping the harness's own tables out of the conflict graph. They are read in the application's transaction, so two commits of unrelated rows could cancel each other.
+- The model, and simulator rules for each of those.
+
+**Partitioned tables.** A write to a leaf escapes the root's triggers, so each leaf needs its own, with the root as the kind. A study tried that much, and rows arrived. It would also take:
+
+- Leaves that come and go. A dropped leaf leaves no tombstones, so only an empty one could be dropped or attached, and each new leaf's bound must reach the standby before its rows. Those who partition in order to drop old leaves would stay refused.
+- Timestamps in primary keys, since the key must include the partitioning column.
+- Reads that are not confined. A table with children counts as having code, and a confined read [costs tens of milliseconds](real-applications.md#repeatable-read).
+- Every check that goes by one relation's oid, locks or file: `vet_commit`, `description`, the rules and the restores.

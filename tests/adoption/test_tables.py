@@ -38,9 +38,11 @@ REFUSED = pytest.raises(asyncpg.InsufficientPrivilegeError, match="siteswitch re
 
 
 async def test_tables_that_cannot_be_adopted_are_named_and_nothing_changes(app):
-    await app.sql("east", SCHEMA)
-    app.configure('\n[adopt]\ntables = ["posts", "log", "user"]\n')
+    await app.sql("east", SCHEMA + "; CREATE TABLE days (id int PRIMARY KEY) PARTITION BY RANGE (id)")
+    app.configure('\n[adopt]\ntables = ["posts", "log", "user", "days"]\n')
     problems = "\n".join(app.must("adopt", outcome="refused")["problems"])
+    assert "days is partitioned" in problems
+    await app.sql("east", "DROP TABLE days")
     for expected in ("matches `user`", "log has no primary key", "posts refers to users", "west has no table posts"):
         assert expected in problems
     await app.sql("west", SCHEMA + "; ALTER TABLE users ADD extra text; INSERT INTO users (email) VALUES ('west')")

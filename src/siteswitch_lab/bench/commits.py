@@ -2,7 +2,7 @@
 
 import math
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 from contextlib import ExitStack
 from itertools import pairwise
@@ -29,8 +29,8 @@ _COMMITS_PER_WORKER = 250
 _WARMING_S = 3
 
 
-def _cpu_seconds(trial: Trial, gateway: int) -> Counter[str]:
-    used = Counter({"gateway": cpu_seconds(gateway)})
+def _cpu_seconds(trial: Trial, gateway: int) -> dict[str, float]:
+    used = defaultdict(float, gateway=cpu_seconds(gateway))
     for node in trial.lab.nodes():
         if node.role in ("rows", "keeper", "scribe", "auditor") and (pid := trial.lab.pid(node.name)):
             side = "writer" if node.place == trial.writer else "standby"
@@ -61,7 +61,7 @@ def _judge(trial: Trial, bench: Bench, load: Load, edits: Sequence[Edit]) -> Non
     trial.settle(drained=True)
     for site in load.logins:
         with bench.connect(site) as connection:
-            table = dict(connection.execute(f"SELECT id, edits FROM {TABLE}").fetchall())
+            table = dict[int, str](connection.execute(f"SELECT id, edits FROM {TABLE}").fetchall())
         for promise, broken in breaches(edits, range(1, load.rows + 1), table).items():
             trial.expect(not broken, f"at {site}, {promise}", broken[:5])
     trial.expect(len(bench.digests(TABLE)) == 1, "both sites have the same rows")
@@ -72,7 +72,7 @@ def _measure(trial: Trial, bench: Bench, load: Load, pids: Mapping[str, int], se
         time.sleep(_WARMING_S)
         began, before = time.monotonic(), _cpu_seconds(trial, pids[trial.writer])
         time.sleep(seconds)
-        first, used = (began, time.monotonic()), _cpu_seconds(trial, pids[trial.writer]) - before
+        first, after = (began, time.monotonic()), _cpu_seconds(trial, pids[trial.writer])
         trial.switch()
         second = _steady(seconds)
         trial.fault("kill", trial.writer)
@@ -91,7 +91,7 @@ def _measure(trial: Trial, bench: Bench, load: Load, pids: Mapping[str, int], se
         "throughout": _rate(acknowledged, (first[0], third[1])),
         "gap_seconds": {"switch": _gap_s(acknowledged, first, second), "failover": _gap_s(acknowledged, second, third)},
         "outcomes": dict(Counter(edit.outcome for edit in edits)),
-        "cpu_ms_per_commit": {name: round(1000 * spent / commits, 2) for name, spent in used.items()},
+        "cpu_ms_per_commit": {name: round(1000 * (after[name] - before[name]) / commits, 2) for name in after},
     }
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import re
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import click
@@ -25,7 +26,7 @@ SELECT id AS found, about FROM bench_large WHERE id = :id \gset
 \set wrong_answers_stop_the_run 1 / CASE WHEN :found = :id THEN 1 ELSE 0 END
 """
 _UPDATE = "UPDATE bench_large SET visits = visits + 1 WHERE id = 1 + {}"
-_BUSY_RATE, _BUSY_CLIENTS = 200, 40
+_BUSY_RATE, _BUSY_CLIENTS, _WARMING_S = 200, 40, 2
 _SLOW = "--latency-limit=20"
 """In ms. A read that had waited for the other site would mostly take longer."""
 
@@ -40,10 +41,14 @@ def _measure(trial: Trial, bench: Bench, process: psutil.Process, seconds: int, 
         command = [program("pgbench"), "-n", "-f-", f"-M{mode}", f"-c{clients}", f"-T{seconds}", *more]
         before_s = cpu_seconds(process.pid)
         printed = run([*command, f"-j{1 + len(process.children())}", url], feed=script, environment=environment)
-        count, ms = (float(re.findall(f"{name} ([0-9.]+)", printed)[0]) for name in ("processed:", "average[ =:]*"))
-        cpu_us = round(1e6 * (cpu_seconds(process.pid) - before_s) / count, 1)
-        slow = {"slow": int(found[1])} if (found := re.search("latency limit: ([0-9]+)", printed)) else {}
-        return {"count": count, "mean_ms": ms} | slow | ({"gateway_cpu_us": cpu_us} if url != shard.primary else {})
+        names = ("processed:", "average[ =:]*", "tps =")
+        count, ms, rate = (float(re.findall(f"{name} ([0-9.]+)", printed)[0]) for name in names)
+        found = {"count": count, "per_second": round(rate), "mean_ms": ms}
+        if slow := re.search("latency limit: ([0-9]+)", printed):
+            found["slow"] = int(slow[1])
+        if url != shard.primary:
+            found["gateway_cpu_us"] = round(1e6 * (cpu_seconds(process.pid) - before_s) / count, 1)
+        return found
 
     host = gateways.host_of(trial.lab, trial.writer)
     url = make_conninfo(shard.primary, host=host, port=gateways.SQL_PORT, sslmode="disable")
@@ -54,10 +59,12 @@ def _measure(trial: Trial, bench: Bench, process: psutil.Process, seconds: int, 
     figures["lone_direct_reads"] = pgbench(shard.primary, _READ, "prepared", 1)
     update = _UPDATE.format(":client_id;\n")
     many, lone = (pgbench(url, update, "prepared", count) for count in (4 * clients, 1))
+    steadily = (f"--rate={_BUSY_RATE}", f"-T{seconds + 2 * _WARMING_S}")
     with ThreadPoolExecutor(1) as pool:  # They change the very rows that are read most, through the same process.
-        writing = pool.submit(pgbench, url, update, "prepared", _BUSY_CLIENTS, f"--rate={_BUSY_RATE}")
+        writing = pool.submit(pgbench, url, update, "prepared", _BUSY_CLIENTS, *steadily)
+        time.sleep(_WARMING_S)
         beside, busy = pgbench(url, _READ, "prepared", 1, _SLOW), writing.result()
-    figures["lone_reads_beside_commits"] = beside | {"commits": busy["count"]}
+    figures["lone_reads_beside_commits"] = beside | {"commits_per_second": busy["per_second"]}
     with bench.connect(trial.writer) as connection:
         visits = connection.execute("SELECT sum(visits) FROM bench_large").fetchone()
     trial.expect(visits == (many["count"] + lone["count"] + busy["count"],), "each commit took effect once")
