@@ -58,6 +58,7 @@ async def test_a_truncation_fails_no_snapshot_that_began_after_it(app):
         finally:
             app.lab.start(*auditors)
     assert len(await app.agree("events")) == 1
+    await app.write("DELETE FROM events")
 
 
 @pytest.mark.parametrize("table_was_empty", [False, True])
