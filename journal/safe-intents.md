@@ -41,7 +41,7 @@ The harness's own functions run in the application's snapshot, so they would rea
 | Two deletes met on one row of `removals`, and one failed at `COMMIT` | Each adds a row, and removes the older ones if it can. |
 | A column that was added after the snapshot was left out of the revision | The table's rows in the catalog must have no committed `xmax`. That needs no second connection. |
 | A key came and went, so the seal failed after the place | The heads are tried beforehand. |
-| Every read of a table by the harness is confined, since the snapshot may hide an index's code | It still is. That costs time at the commit, and no safety. |
+| Every read of a table by the harness is confined, since the snapshot may hide an index's code | That cost Synapse over a second for each message, so [the guard now looks at the catalog for it](real-applications.md#repeatable-read). |
 
 SERIALIZABLE stays refused. Both halves of a write skew are running when they are placed, and the model's failover applies both.
 
