@@ -17,6 +17,7 @@ The clients and the judge are those of [ways-in](ways-in.md). `bounced` is a fai
 | `rested` | 4214a9c0 | 12,182 | 3,199 |
 | `armed` | 800b846f | 14,826 | 3,929 |
 | `bounced names store_tls=true` | 11a5ef14 | 12,516 | 3,900 |
+| `bounced ha names store_tls=true`, two workers | 7eae2b5b | 11,818 | 3,619 |
 
 The judge caught all 18 errors that were planted in the `armed` record. None was planted in the others. Its rule on unavailable files has now had cases to judge.
 
@@ -40,7 +41,7 @@ All but the first were found by reading.
 
 | Find | Outcome |
 | --- | --- |
-| With one empty adopted table, four idle switches paused for 0.33 to 0.89 s. With none, each took 0.09 s. The sequences' numbers crossed the link on a new connection. | They go with the handoff, since 866a5d63. The last record's one switch paused for 0.53 s under load, where earlier ones took 1.1 to 2.2 s. |
+| With one empty adopted table, four idle switches paused for 0.33 to 0.89 s. With none, each took 0.09 s. The sequences' numbers crossed the link on a new connection. | They go with the handoff, since 866a5d63. The last two records' switches paused for 0.53 and 0.42 s under load, where earlier ones took 1.1 to 2.2 s. |
 | An armed failover's controller that froze, and was replaced, could wake and run the `before` hook against the current writer. | Fixed before it landed. |
 | Resting would have slowed the tables' duties from 0.5 s to 4 s at a node whose file has no `[adopt]`, and could have made a probe outlast HAProxy's second. | Fixed before it landed. |
 | A guard that joined between two tries of a check passed untried. | Fixed in e19bc6a7. |
