@@ -33,7 +33,7 @@ We first gave a single cell that allowance too. Three tests of growing backlogs 
 Two limits remain. Where all cells share one store, as they do Cassandra, a silence in any has all look again. An answer of `Busy` is no silence, and that run's logs show no other from Cassandra.
 And a share that moves to another auditor forgets which watermark it had seen 2 s earlier.
 
-The Spin models have no body stores, so these rules are tested only in the simulator: tests/simulation/test_sick_cells.py.
+These rules are tested in tests/simulation/test_sick_cells.py, and [a model came later](late-writes-in-a-drain.md#the-model).
 
 ## Why one cell never caught up
 
