@@ -3,7 +3,8 @@
     python attempts.py RATE NAME[+NAME]...        The names are the keys of CHANGES. A rate of 0 measures an idle lab.
 
 It prints each role's processor time for a write of the standard load, in ms, or at rest its cores. `jit` is the part
-of `content` that went to Java's compiler, and `stolen` the cores that the machine's host took.
+of `content` that went to Java's compiler, which is too low if one of its threads ended meanwhile. `stolen` is the cores
+that the machine's host took. The variable WARM_S sets the seconds before it measures.
 """
 
 import json
@@ -17,7 +18,7 @@ from collections import Counter
 from pathlib import Path
 
 ROOT = Path(__file__).parents[2]
-WARM_S, SETTLE_S, SECONDS = 14, 20, 10
+WARM_S, SETTLE_S, SECONDS = int(os.environ.get("WARM_S", 14)), int(os.environ.get("WARM_S", 20)), 10
 CASSANDRA, GARAGE = "siteswitch_lab/servers/cassandra.py", "siteswitch_lab/servers/garage.py"
 BATCH = '"commitlog_sync": "batch",'
 TRIE = {"configurations": {"default": {"class_name": "TrieMemtable", "parameters": {"shards": "1"}}}}
