@@ -49,6 +49,7 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [trade-offs](trade-offs.md) | The handoff and Cassandra's own replication stay, each measured against its alternative. |
 | [the-drain](the-drain.md) | Who copies the last files in a switch, and when to fence |
 | [when-to-fence](when-to-fence.md) | A switch predicts its pause from what is left, and accepts a longer one only as its timeout nears. |
+| [late-writes-in-a-drain](late-writes-in-a-drain.md) | A switch among uneven cells takes its late writes from the journal, and what adopted tables add to its pause |
 | [holding-writes](holding-writes.md) | A switch makes a backlog shrink by holding back the largest writes, and not by making them wait for both sites. |
 | [forty-shards](forty-shards.md) | The auditors drain their own cells, and the fence sends the last writers on, so the pause does not grow with the shards. |
 | [going-alone](going-alone.md) | When one site may write with no other place, and what it must then keep |
@@ -152,6 +153,8 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | --- | --- |
 | [where-the-time-goes](where-the-time-goes.md) | Each phase at the full size and in thin cells, beside the hardware's limit |
 | [timings-of-0.7.0](timings-of-0.7.0.md) | Every alternating run of 0.6.1 and 0.7.0 |
+| [what-moves-still-miss](what-moves-still-miss.md) | The trace of each missed target of a move on one machine |
+| [real-applications](real-applications.md) | Stock Synapse and Wagtail through the gateway, and what a commit and a read cost |
 | [peak-load](peak-load.md) | A benchmark that shows the collapse |
 | [collapses](collapses.md) | Commits go by sets, and a late store gets what it can answer. |
 | [write-waves](write-waves.md) | A write is a state machine, whose steps a guard takes in waves. |
@@ -254,6 +257,7 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [safe-reads](checks/safe-reads.md) | An independent check of safe reads and missed transactions |
 | [takeovers-and-balancers](checks/takeovers-and-balancers.md) | An independent check of clients under takeovers, and behind balancers |
 | [the-last-changes](checks/the-last-changes.md) | An independent check of nine late changes, and the recorded check again |
+| [structure-of-0.7.0](checks/structure-of-0.7.0.md) | Whether each change of 0.7.0 had one obvious place |
 | [promises-of-0.7.0](checks/promises-of-0.7.0.md) | Every promise of 0.7.0 |
 | [run-c](full-size/run-c.md) | The whole data and load |
 | [second-climb](full-size/second-climb.md), [third-climb](full-size/third-climb.md), [fourth-climb](full-size/fourth-climb.md) | The later runs toward the full size, and at it |
