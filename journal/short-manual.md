@@ -2,7 +2,7 @@
 
 ## Problem
 
-`docs/*.md` had 33,000 words by `wc -w`, and about 40 private terms, half of which Concepts did not define. Each fixed
+`docs/*.md` had 30,900 words by `wc -w`, and about 40 private terms, half of which Concepts did not define. Each fixed
 corner had become a sentence, and each page had then been squeezed to stay short. That gave sentences such as "The lines
 of those in flight that the old site never committed stay open until `--give-up-on`". The aim was 16,000 words and 15
 terms.
@@ -14,14 +14,13 @@ terms.
 | Squeeze the sentences further | Not tried | That is how the riddles arose. |
 | Move the reference pages into `development/` | Not tried | It would meet the count, and leave a user with the same reading in a worse place. |
 | Drop the limits that few will meet | Not tried | Each limit that goes makes a promise grow. |
-| **Rewrite each page from its reader's task, and leave to the program what it already says** | About 26,500 | Chosen |
+| **Rewrite each page from its reader's task, and leave to the program what it already says** | 27,000 | Chosen. It misses the aim by 11,000. |
 
 We first guessed 20,000 for the last. But the old text was already denser than English can be read, so a plain sentence
 was often longer than the one that it replaced. Only whole facts could go, and only those that an error or `--help`
-gives, or that two pages gave. What remains is about 200 promises, their limits, and every setting, command, metric and
-alert.
+gives, or that two pages gave. What remains is about 200 promises, their limits, and every setting, command, metric and alert. The changelog went from 7,100 words to 3,100.
 
-The measure that matters more is what one reader needs. The README, Concepts and the runbook are 4,700 words, and are
+The measure that matters more is what one reader needs. The README, Concepts and the runbook are 4,800 words, where they were 5,000, and are
 enough to move a site and to handle an emergency. An application's author reads Adoption and one of three other pages.
 
 Concepts now defines 15 terms. Intent, parcel, safe, forwarded, rival, void, withheld, seal, promotion and scrubber left
