@@ -8,7 +8,7 @@ The gateway had been rebuilt so that a read waits for no commit, and so that REP
 | --- | --- | --- |
 | A read beside 200 commits a second | No second query, and no round trip | Met |
 | A page beside them, over plain PostgreSQL's | 1.5 times | **About 2 times** |
-| One gateway process's reads a second | 10,000 | **About 7,000**, and 24,000 with four workers |
+| One gateway process's reads a second | 10,000 | **7,600**, and 24,000 with four workers |
 | Commits a second on one database | 2,000 | **About 600** |
 
 Times are from 32 AMD EPYC threads with nothing else running, unless they are said to be from a busy machine.
@@ -48,7 +48,7 @@ In 0.6.1 a Wagtail page took 406 ms beside 20 commits a second, and a publish 7.
 We had guessed that the first was nearly all. But with four workers a lone read beside the commits was no faster, in one run. To let reads pass while a renewal that brought no news is checked would change a safeguard, and was not built.
 
 **Why Synapse's send takes 2 s.** It is many transactions, one after another: it takes a lock in a table, notes a state group, stores the event, releases both, and runs updates that match no row. Its background work needs the same five connections.
-In the server's log, under four editors, three batches of messages came with 62 writing transactions. Each must reach the other site before it is acknowledged, and took 120 ms or more.
+In the server's log, under four editors, three batches of messages came with about 60 writing transactions. Each must reach the other site before it is acknowledged, and on that busy machine took about 120 ms or more.
 No design that loses no acknowledged commit can do much better at this distance. An application whose request is one transaction pays once, and this sort wants its sites close together.
 
 ### REPEATABLE READ
@@ -91,7 +91,7 @@ A client makes up for a second of lost time, which is why 500 is passed after a 
 **The one change** between before and after is that a commit reads `pg_locks` once, and not twice. Its locks are the only record of what a transaction has touched that it cannot forge. But that view lists every session's locks, and each commit holds about 90 for its round trip. So a commit's cost grows with the number in flight.
 
 **Why it misses.** 2,000 a second means at least 200 in flight. The remaining scan then costs about as much as all the rest, and more clients only make it worse.
-Even with no scan, the rest is roughly 12 ms, so 2,000 would need 24 cores of the database and 5 of gateways. Its profile is flat: over 100 calls of PL/pgSQL functions, of which the largest are the table's description, 9%, and adding the revisions, 6%. Reaching 2,000 needs these, of which none was built:
+Even with no scan, we estimate the rest at 12 ms, so 2,000 would need 24 cores of the database and 5 of gateways. Its profile is flat: over 100 calls of PL/pgSQL functions, of which the largest are the table's description, 9%, and adding the revisions, 6%. Reaching 2,000 needs these, of which none was built:
 
 - One scan for a whole batch of commits, on the guard's connection. Or fewer locks, by making the checks in a subtransaction that is rolled back.
 - A table's description and its SQL kept until an event trigger says that they have changed, where now each commit makes them from the catalog.
@@ -101,18 +101,20 @@ A row is locked for its commit's round trip, so no row takes more than about 10 
 
 ## Reads
 
-`siteswitch bench gateway --files 0 --seconds 3`:
+`siteswitch bench gateway --files 0 --seconds 3`, in turn with 0.6.1, which was given the same benchmark:
 
-| | Three runs | `--workers 4 --clients 20`, one run |
+| Three runs each | 0.6.1 | `7eae2b5b` |
 | --- | --- | --- |
-| Prepared reads a second | 7,021, 5,690, 7,109 | 24,153 |
-| The gateway's CPU for each, us | 131, 163, 132 | 155 |
-| A lone read from the database itself, ms | 0.18, 0.19, 0.16 | 0.17 |
-| Through the gateway | 0.69, 0.74, 0.63 | 0.60 |
-| Beside commits to the same rows | 1.00, 0.98, 1.08 | 1.10 |
-| Of those, how many took over 20 ms | 0, 0, 0 | 0 |
+| Prepared reads a second | 3,860, 4,040, 4,154 | 7,597, 7,575, 7,588 |
+| The gateway's CPU for each, us | 255, 245, 237 | 128, 128, 129 |
+| A lone read from the database itself, ms | 0.16, 0.18, 0.17 | 0.16, 0.17, 0.15 |
+| Through the gateway | 0.98, 1.09, 1.05 | 0.52, 0.60, 0.54 |
+| Beside commits to the same rows | 85.6, 81.5, 85.5 | 0.99, 0.89, 0.93 |
+| Of those, the share that took over 20 ms | All | None of 9,560 |
+| The commits a second, of 200 asked for, from their sessions' start | 186, 189, 187 | 190, 191, 196 |
 
-Those runs asked for 200 commits a second and got about 160, or 190 with four workers, since the writers logged in within the 3 s. The benchmark now starts them sooner.
+The read path has not changed since [the earlier figures](timings-of-0.7.0.md). On another machine of the same kind, the rate was 7,021, 5,690 and 7,109, with the time to log in included.
+There, one run with `--workers 4 --clients 20` gave 24,153 reads a second, and 1.10 ms for a lone read beside the commits.
 
 **Why one process misses 10,000.** That needs 100 us. With a stand-in for the guard, on a busy machine, a read took 49 us in Python and 53 in the kernel. The kernel's part is three reads and three writes of sockets, since the Sync must wait for the probe.
 Only dropping that third exchange could give enough, and we found no good way. These are reasoned.
