@@ -10,4 +10,4 @@
 
 **Cost.** As for K11.
 
-**Test.** `test_an_acknowledged_put_is_not_taken_for_one_that_never_committed` in tests/simulation/test_custody.py.
+**Test.** `test_no_put_is_acknowledged_that_could_be_taken_for_one_that_never_committed` in tests/simulation/test_custody.py.

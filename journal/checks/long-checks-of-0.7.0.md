@@ -1,6 +1,85 @@
 # The long checks of 0.7.0
 
-## Fresh seeds
+The last runs come first. Of the 67 drills, 50 have passed on some commit of 0.7.0, most in one form of four. **`make drills` has not run whole.** No drill or seed of the last runs showed a loss or a wrong answer.
+
+## The last drills
+
+There were 31 runs of 28 drills, on 32 cores that other labs shared. Three failed, and each failure was traced and mended before its drill ran again. `make demo` passed on 4214a9c0, in 130 s.
+
+| Drill | Form | Commit | Seconds | Load: mean, most | Result |
+| --- | --- | --- | --- | --- | --- |
+| armed-failover | `--repair --carry-bytes 8192` | e0c9c319 | 117 | 67, 85 | Pass |
+| uploads-in-a-power-cut | `--repair --carry-bytes 8192` | e0c9c319 | 131 | 62, 85 | Pass |
+| troubled-move | `--repair` | e0c9c319 | 184 | 61, 85 | **Fail** |
+| lagging-blobs | `--repair --carry-bytes 8192` | e0c9c319 | 88 | 50, 58 | Pass |
+| rolling-upgrade | `--replication journal` | e0c9c319 | 94 | 51, 58 | Pass |
+| database-takeovers | `--repair` | e0c9c319 | 206 | 63, 81 | Pass |
+| new-site | `--replication journal` | e0c9c319 with a1bd460f | 156 | 60, 73 | **Fail** |
+| troubled-move | `--repair` | e0c9c319 with a1bd460f | 264 | 55, 73 | **Fail** |
+| other-witness | `--repair --carry-bytes 8192` | e0c9c319 with a1bd460f | 99 | 55, 72 | Pass |
+| late-blob | `--repair --carry-bytes 8192` | A draft of 0eba58a4 | 81 | 70, 107 | Pass |
+| dangling-rows | `--repair --carry-bytes 8192` | A draft of 0eba58a4 | 131 | 75, 107 | Pass |
+| orphaned-commands | Plain | 0eba58a4 | 227 | 71, 82 | Pass |
+| troubled-move | `--repair` | 0eba58a4 | 331 | 68, 82 | Pass |
+| racing-operators | `--replication journal` | 1ed5f06b | 123 | 66, 99 | Pass |
+| two-places-lost | Plain | 1ed5f06b | 128 | 70, 99 | Pass |
+| burnt-site | `--repair --carry-bytes 8192` | 1ed5f06b | 127 | 90, 126 | Pass |
+| orphaned-switches | `--replication journal` | 1ed5f06b | 202 | 91, 126 | Pass |
+| stores-go-back | `--replication journal` | 1ed5f06b | 198 | 93, 126 | Pass |
+| frozen-site | `--repair --carry-bytes 8192` | 4214a9c0 | 96 | 89, 124 | Pass |
+| new-site | Plain | 4214a9c0 | 159 | 87, 124 | Pass |
+| standby-away | `--replication journal` | 4214a9c0 | 131 | 51, 60 | Pass |
+| blackouts | `--repair` | 4214a9c0 | 175 | 53, 62 | Pass |
+| skewed-clocks | `--repair --carry-bytes 8192` | d2367415 | 94 | 38, 48 | Pass |
+| no-witness | `--repair` | d2367415 | 82 | 38, 49 | Pass |
+| lagging-rejoin | `--repair --carry-bytes 8192` | 800b846f | 83 | 53, 59 | Pass |
+| new-witness | Plain | 800b846f | 172 | 55, 64 | Pass |
+| overfilled-switch | Plain | 800b846f | 117 | 41, 53 | Pass |
+| thin-link | `--repair` | 800b846f | 77 | 55, 77 | Pass |
+| full-disks | `--repair` | 7eae2b5b | 138 | 58, 77 | Pass |
+| large-files | Plain | 7eae2b5b | 51 | 15, 20 | Pass |
+| large-pages | `--replication journal` | 7eae2b5b | 47 | 16, 20 | Pass |
+
+| Failure | Cause | End |
+| --- | --- | --- |
+| troubled-move, first | The drill's. The writer's power cut left puts in flight, and `place replace` is refused while a finding is open. | The drill now runs `reconcile` there, as the runbook says, and that must end as `done`. |
+| troubled-move, second | The product's: [a trade that had shared the seat ended as `refused`](../bugs/resumed-trade-says-nothing-changed.md). | Fixed. The third run passed. |
+| new-site | The checker's. It wanted a resolved key read at every site that the run had asked, and so at the retired one. | It wants two. The same record then passed. |
+
+An independent check read the changes to the drill and to the checkers.
+
+We had feared that forwarded uploads would take the premises from the runs with `--carry-bytes 8192`. All 10 passed, with no premise missing.
+
+`make test` runs bare-site and rolling-restart. The other 15 have no recorded run on 0.7.0: restored-primary, stalled-replica, restarted-replica, hasty-wipes, filled-nodes, orphaned-repairs, cuts-before-switches, cuts-after-switches, full-link, saturated-link, overload, swamped-stores, starved-content, famished-content, scrambled-starts. Nor did the long tests with `--load rough`, `--load heavy` or `drill random` run.
+
+## The last seeds
+
+The goal was 2,000. They ran in batches of 40, each on main as it then was. One batch in six of the first kind had `--newcomers`, and one in three of the second had `--carry some`. The others were plain, `--replication journal` or `--armed`, in turn.
+
+| Commit | Seeds | `--carry all --repair` | `--lose-data` | Other | Failed |
+| --- | --- | --- | --- | --- | --- |
+| e0c9c319 | 7400000 to 7400279 | 160 | 80 | 40 | 2 |
+| 9f8362ef | 7400280 to 7400399 | 40 | 40 | 40 | 0 |
+| e0955fc3 | 7400400 to 7400439 | 40 | 0 | 0 | 0 |
+| 656980e5 | 7400440 to 7400519 | 40 | 0 | 40 | 0 |
+| 0eba58a4 | 7400520 to 7400559 | 0 | 40 | 0 | 0 |
+| e53c4d20 | 7400560 to 7400599 | 40 | 0 | 0 | 0 |
+| 1ed5f06b | 7400600 to 7400639 | 0 | 0 | 40 | 0 |
+| b73849ac | 7400640 to 7400719 | 40 | 40 | 0 | 0 |
+| 4214a9c0 | 7400720 to 7400759 | 40 | 0 | 0 | 0 |
+| 800b846f | 7400760 to 7400879 | 40 | 40 | 40 | 0 |
+| 4c98440d | 7400880 to 7400919 | 40 | 0 | 0 | 0 |
+| dbf68159 | 7400920 to 7400959 | 0 | 0 | 40 | 0 |
+| 7eae2b5b | 7400960 to 7400999 | 40 | 0 | 0 | 0 |
+| 1401acc4 | 7401000 to 7401079 | 40 | 40 | 0 | 0 |
+| All 1,080 | | 560 | 280 | 240 | 2 |
+
+| Seed | Fault | End |
+| --- | --- | --- |
+| 7400085, `--carry all --repair` | A false alarm: "two writes committed" as one version. A failover applied an early put, and the old site, which was cut off, then committed the same put. The checker's record of an applied put lacks its condition, so the two differed. | It now takes them for one if the row and the request are the same. The seed then passed. Its script is in tests/simulation/test_excuses.py. |
+| 7400274, with `--newcomers` too | The simulated operator listed the newcomers before the first epoch, so [none opened, and nothing said why](../bugs/spares-stop-the-first-start-unexplained.md). | `check` says why, and that operator waits. The seed then passed. |
+
+## The first seeds
 
 The goal was 2,000. Only 300 ran, on two to four cores of a full machine, and none failed. They ran while 0.7.0 was being built, so most were on commits that lack some of its changes.
 

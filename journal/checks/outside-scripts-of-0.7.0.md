@@ -1,12 +1,13 @@
 # The bugs' scripts on 0.7.0
 
-**Of the 275 scripts, 154 have run and 121 have not.** None showed a loss or a wrong answer. The machine was shared, and a script began only when it had room. None has run on a commit with forwarded uploads, armed failovers or seats. The long drills and the seeds are not recorded here.
+**All 275 scripts have run on some commit of 0.7.0.** None showed a loss or a wrong answer. One found [a gateway that refused everything on a slow link](../bugs/second-of-round-trip-closes-the-gateway.md), which is fixed. The first 154 ran before forwarded uploads, armed failovers and seats, and all but two of them have not run since.
 
 | Commit | Ran | Hold | The rest |
 | --- | --- | --- | --- |
 | 185e0232, before the applier, the waves and the leader lease | 9 | 9 | |
 | d2874237, with those | 15 | 13 | Two are defeated. |
-| 4f7d6bae, all others than those | 130 | 120 | Seven are defeated, one shows a documented limit, and two have no verdict. |
+| 4f7d6bae, all others than those | 130 | 120 | Seven are defeated, one shows a documented limit, and two had no verdict. |
+| Nine commits from e0c9c319 to 7eae2b5b: the other 121, and those two | 123 | 116 | Six are defeated, and one shows a documented limit. Eleven of the 116 [had no verdict at first](#scripts-that-had-no-verdict-at-first). |
 
 The first nine were K222, K231, both of K135, K122, K137, K138, K141 and K150. The next were K17, K101 to K106, K117, K125, K126, K131, K132, K145, K219, and K143's lost edit.
 `job_killed_without_warning_in_a_planned_switch` holds only in that no run of its job began in the drain.
@@ -15,6 +16,11 @@ The first nine were K222, K231, both of K135, K122, K137, K138, K141 and K150. T
 
 | Script | What it now meets | What covers its bug |
 | --- | --- | --- |
+| K1, `closed_line_hides_lost_write` | It waits for `reconcile` to close a line while the standby trails. By reading, a repair first needs the standby to have set the put aside. Two copies that did not wait ran with carried puts by mistake, and showed nothing. | `test_a_closed_line_of_a_later_put_hides_no_lost_write`, in tests/simulation/test_custody.py |
+| K3, `failover_back_drops_lone_writes` | It waits for each of 150 withheld pages to stop answering 503, so we stopped it after 14 minutes. The complete report had listed 150 keys. Its rejoin did not run. | `test_failing_back_lists_what_the_site_wrote_alone`, in the same file |
+| K4, `upgrade_hides_report_lines` | It needs 0.3.0 and this release to run side by side, and they [refuse each other](../releases-do-not-mix.md). | `test_a_caller_with_no_certificate_or_another_wire_gets_nothing`, in tests/test_network.py |
+| K11, `repair_closes_acknowledged` | The put that was to be acknowledged with no safe outcome gets 504. | `test_no_put_is_acknowledged_that_could_be_taken_for_one_that_never_committed`, in tests/simulation/test_custody.py |
+| K12, `seeded_old_site` | No acknowledged put is listed as `maybe_lost`, for the same reason. | The same test |
 | K28, `undone_write_stays_served` | A frozen replica is dropped within a second, so the write succeeds where it was to get 504. | `test_a_write_that_a_takeover_undid_leaves_the_cache`, in tests/simulation/test_replaced_databases.py |
 | K32, `page_lists_undone_file` | The same. | `test_a_row_lists_no_version_that_a_takeover_may_undo`, in the same file |
 | K44, `both_restored_wait_for_ever` | It says BUG unless the site serves unasked. `status` names `failover --accept-backup`, which ends the wait. | `test_two_databases_that_are_older_than_the_journal_go_on_with_what_either_has_on_the_operators_word`, in tests/simulation/test_backups.py |
@@ -24,14 +30,30 @@ The first nine were K222, K231, both of K135, K122, K137, K138, K141 and K150. T
 | K60, `restored_standby_skips_transaction` | The tables serve nothing until the rejoin. | `test_tables_that_a_restore_has_left_without_a_transaction_serve_nothing_until_it_is_back`, in tests/adoption/test_losses.py |
 | K104, `resend_of_set_aside_edit` | The resend that was to overwrite an edit gets 504, as the guarantees say. | `test_an_edit_that_is_set_aside_from_its_row_keeps_its_idempotency_key`, in tests/simulation/test_voided_requests.py |
 | K105, `lost_rollback_overwrites_whole_file` | The key's newest write is lost, so it is [withheld](../lost-keys.md) with 503. A copy that accepts the 503 held. | `test_a_lost_rollback_is_a_conflict_if_any_version_that_it_gave_up_is_back`, in tests/simulation/test_second_faults.py |
+| K107, `patroni_watcher` | It prints "holds", but starts a watcher that has been removed, so it shows nothing. | `test_an_old_disk_that_lacks_one_row_leads_only_once_it_has_caught_up`, in tests/lab/test_patroni_takeover.py |
 
-## The other three
+## Documented limits
 
 | Script | Result |
 | --- | --- |
+| K67, `pg_dump_by_owner` | It says BUG. The manual says that only a superuser can dump the whole database. `test_that_user_s_dump_fails_aloud_unless_it_names_its_schemas` is in tests/adoption/test_exactness.py. |
 | K183, `added_key_breaks_the_applications_sql` | It says BUG, and the manual lists that under what is not promised. `test_an_added_key_shows_and_tells_equal_rows_apart_as_the_command_says` is in tests/adoption/test_drafts.py. |
-| K183, `golang_migrate_cannot_run` | No verdict: `migrate` was not installed. `test_a_migration_tool_can_truncate_a_table_of_versions_that_is_left_out` is in the same file. |
-| K128, `read_shows_a_commit_that_a_failover_undoes` | No verdict. With a round trip of 1 s, on a busy machine, the gateway refused its first connection, unsure that its site still wrote. It was not run again, so the cause is not known. |
+
+## Scripts that had no verdict at first
+
+Each held after the change that is named.
+
+| Script | What it met | Change |
+| --- | --- | --- |
+| K128, `read_shows_a_commit_that_a_failover_undoes` | The gateway refused its first connection, at a round trip of 1 s. | The product's fix |
+| K142, `create_only_put_takes_a_lost_files_name`; K188, `repair_turns_last_modified_back`; K204, `report_hides_open_damage` | Their large puts are no longer lost at the defaults. | A lab with `carry_bytes=0` |
+| K10, `damage_line_overwritten`; K89, `report_shows_older_failover` | They expect 404 of a lost key, which is withheld. | Accept 503 |
+| K27, `lone_site_overrules_two_places` | Its failover was refused. | `--accept-missed-deletes` |
+| K29, both scripts | They freeze in functions that have been renamed. | Freeze at the rows store's `commit`, and at any `seal` |
+| K113, `proxy` | `checks.problems` has a second argument. | Pass a `SizeLimit` |
+| K134, `refused_replacement_stays_stored` | It waited for a statement that is no longer the last. In a second run its request got 504, not 503. | Wait for `vet_rows` too, and accept 504 |
+
+K143's `lost_overwrite_makes_sync_spoil_the_backup` held at the defaults, where its put is not lost, and again with `carry_bytes=0`. K183's `golang_migrate_cannot_run` held with golang-migrate 4.18.3.
 
 ## Edits that the scripts need
 
@@ -42,14 +64,15 @@ We made these in a copy.
 - Run `SET siteswitch.migration = on` before dropping a constraint by hand.
 - `assumed/proxy.py` and `assumed/folder_marker.py` import from `stores/s3/` now.
 - Rename K235's script, whose folder has "shard" in its name and so passes its own check.
+- Start K229's Keycloak through `siteswitch run`, as the manual now says. It ran only so, with Keycloak 26.4.7.
 
-A few also need rclone, Keycloak, postgres.js or release 0.3.0.
+A few also need rclone, golang-migrate, Keycloak, postgres.js or release 0.3.0.
 
 ## By folder
 
-Begin the next run with the last column.
+The last column's 121 ran last. Begin the next run with the others, whose results are older.
 
-| Folder | Ran earlier | Ran on 4f7d6bae | Of those, hold | Never run on 0.7.0 |
+| Folder | Ran earlier | Ran on 4f7d6bae | Of those, hold | Ran last |
 | --- | --- | --- | --- | --- |
 | adoption | 0 | 14 | 13 | cache_keeps_refused_write, cache_misses_delete, exception_commits_half, key_migration_outage, number_twice, restore_after_remove, wide_transaction |
 | assumed | 0 | 0 | 0 | cached_sequence, folder_marker, haproxy_dual_stack, patroni_watcher, proxy, two_spaces |
