@@ -25,7 +25,7 @@ Each row has the switches that ended within a limit on the processor's time, so 
 What is left is the slow cell's own chain for its last file: a look, the key's head, the sealing keys, the put, the head again, and the last look at the stores.
 
 **On one quiet machine nothing changed.** In three alternating runs of six switches, the median pause was 0.31, 0.26 and 0.27 s before, and 0.29, 0.27 and 0.27 after. [Files set that pause](what-moves-still-miss.md), and they have no stream to wait for.
-The copies now race PostgreSQL's subscription in many switches. Neither site logged a deadlock or a duplicate in those runs.
+The copies can now race PostgreSQL's subscription in any switch. Neither site logged a deadlock or a duplicate in those runs.
 
 | Option | Verdict |
 | --- | --- |
@@ -59,7 +59,7 @@ In the model it makes 21 calls to its database in a row, around one round trip, 
 An independent check found that one empty adopted table made an idle lab's pause 0.89, 0.59, 0.47 and 0.33 s, for 0.09 without it. Behind the fence, the new scribe connected to the old site's database for the sequences' numbers.
 The old scribe now reads them, and sends them with its last entry. The same script then gave 0.08, 0.08, 0.08 and 0.09 s, on the same shared machine. Warming that connection would have left a round trip.
 
-The round trip had hidden [a lost `setval`](bugs/switch-left-a-setval-in-the-journal.md). Two readings of the change had passed it, and a test on real stores did not.
+The round trip had hidden [a lost `setval`](bugs/switch-left-a-setval-in-the-journal.md). An independent reading had passed the change, and a test on real stores did not.
 
 ## The model
 

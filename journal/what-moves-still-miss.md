@@ -18,7 +18,7 @@ The target is 200 ms for the median, and 300 for the worst. Files and deletes mi
 
 | Where the time goes | How much | What would remove it |
 | --- | --- | --- |
-| The last drain | 45 ms, of which 30 to 35 are the last file's copy. That was the slowest store in 34 of 36 switches. | Storing a carried file before its outcome is known, or after the opening. The first leaves garbage for each withdrawn put, and the second changes what a switch proves. We built neither. |
+| The last drain | 45 ms, of which 30 to 35 are the last file's copy. That was the slowest store in 32 of 36 switches, and rows in the others. | Storing a carried file before its outcome is known, or after the opening. The first leaves garbage for each withdrawn put, and the second changes what a switch proves. We built neither. |
 | The burst | 50 ms for a page, and 65 for a delete. About 400 writes have waited, and all take each step together. | Answering a few first would shorten the gap, and no client's wait. We did not fit the code to that measure. |
 | The burst's files | 40 ms more. About twenty reach one Garage node at once, and the fifth is answered some 50 ms after the first. | The same. A window would also slow a store that takes uploads side by side. |
 | A cold site | 40 to 100 ms, in a first switch | See below. |
