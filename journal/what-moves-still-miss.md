@@ -22,3 +22,55 @@ The target is 200 ms for the median, and 300 for the worst. Files and deletes mi
 | The burst | 50 ms for a page, and 65 for a delete. About 400 writes have waited, and all take each step together. | Answering a few first would shorten the gap, and no client's wait. We did not fit the code to that measure. |
 | The burst's files | 40 ms more. About twenty reach one Garage node at once, and the fifth is answered some 50 ms after the first. | The same. A window would also slow a store that takes uploads side by side. |
 | A cold site | 40 to 100 ms, in a first switch | See below. |
+
+### The first switch
+
+It was the worst in five of the six runs. The new site's first answers are late, and the fence and the last drain are as usual. So it is cold guards or stores, and not [a busy machine](first-switch.md#what-the-long-pauses-share), as we had concluded.
+The earlier trial of warm connections ran on a starved host, and shows nothing. [A new one](variants/warm-at-the-roll-call.patch) has each guard open its connections, prepare its statements and read its sealing key at the switch's roll call.
+**It has not been timed,** so it stays out. It can gain at most the difference above, which would bring the worst pause to about 0.3 s.
+
+## The report
+
+The target is 2.5 s for 57,000 keys read to the end, and [it took 3.4 to 4.3](timings-of-0.7.0.md#the-changes-to-the-report-and-the-repair-by-themselves).
+This trace, by [timeline.py](promoting/timeline.py), is one run with half as many keys, at `e53c4d20`, on a machine with a load average of 55 to 66. So it shows the order of things better than their times.
+
+| Seconds | What happens |
+| --- | --- |
+| 0 to 0.16 | The command starts. |
+| to 0.85 | The seal and the promotion. The report's window is read meanwhile. |
+| to 2.27 | Three processes examine seven pages each, six at a time. Their profile is flat: no function has 5% by itself. |
+| to 2.50 | The watermarks move, the journal is told, and the command ends. |
+| 0 to 0.27 | `report` starts. |
+| to 0.75 | The totals, and the same again for the export. Each asks a quorum before and after, which is four round trips. Counting the writes takes 0.1 s. |
+| to 1.25 | Six pages, at about 75 ms each. The database and the controller take turns. |
+
+**About 1.8 s of that does not depend on the number of keys.** So the target leaves 0.7 s to examine and export 57,000, where examining alone [needs that much](bulk-repair.md#rooflines).
+
+| Found | The change | What it gains by itself |
+| --- | --- | --- |
+| Each read that missed a body had its auditor ask the casebook whether the failover repairs at once. Those 290 calls waited 12 s in all, for the connections on which the report records its lines. | Reads that miss together share one call. | Five of six connections stay free. Not timed. |
+| The export's database and its encoding took turns. | It reads the next page meanwhile. | Up to a third of each page, or 0.3 s (computed) |
+| Every page was searched for characters to escape. | Not if it is plain ASCII. | 0.03 of the export's 0.33 s of CPU (profile) |
+
+We expect about 3.1 s from these, which still misses.
+
+| Not built | Why |
+| --- | --- |
+| Look for the bodies during the promotion | Up to 0.35 s. But one auditor would take that time from the promotion, for which writes wait, and a body that came meanwhile would be listed. |
+| Let the export trust the totals' quorum | Two round trips. The export is a request of its own, and must not pass a restored database's lines for the whole. |
+| More processes | The pages are shared among a site's auditors, of which this lab has two. A large site has one for each cell. |
+
+## The repair
+
+The target is 8 s, and it took about 12. The same run repaired its 28,869 keys in 8.5 s.
+
+| Seconds | What happens |
+| --- | --- |
+| 0 to 0.6 | The command starts, the check, and the entry that lets the old site rejoin: four round trips. |
+| to 1.5 | The first findings are read and looked for, and the old site's store, which has just started, gives the first files. |
+| to 7.3 | Files are stored, with well over a hundred waiting throughout. The pages end at 6.4. The two Cassandras take 54 s of CPU, and the harness's auditors and controllers 17. |
+| to 7.65 | Pages that wait for those files are looked at, four times a second. |
+| to 8.5 | The last checks, the swap of findings, and the old site's watermarks: about eight round trips. |
+
+So 2.7 s come before the first file and after the last. One Garage node [needs 6.1 to 7.2 s](bulk-repair.md#rooflines) for the full run's 3,000 files with nothing else to do, **and the two together exceed the target.**
+Perhaps half a second of those round trips could go, each of which shows that the writer has not changed. We left them, and changed nothing. [The earlier attempts](forty-cells-recovery.md#one-cell) ended at the same store.
