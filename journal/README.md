@@ -258,6 +258,7 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [takeovers-and-balancers](checks/takeovers-and-balancers.md) | An independent check of clients under takeovers, and behind balancers |
 | [the-last-changes](checks/the-last-changes.md) | An independent check of nine late changes, and the recorded check again |
 | [structure-of-0.7.0](checks/structure-of-0.7.0.md) | Whether each change of 0.7.0 had one obvious place |
+| [second-reading-of-0.7.0](checks/second-reading-of-0.7.0.md) | An independent check of 0.7.0's last changes and of the manual |
 | [promises-of-0.7.0](checks/promises-of-0.7.0.md) | Every promise of 0.7.0 |
 | [run-c](full-size/run-c.md) | The whole data and load |
 | [second-climb](full-size/second-climb.md), [third-climb](full-size/third-climb.md), [fourth-climb](full-size/fourth-climb.md) | The later runs toward the full size, and at it |
