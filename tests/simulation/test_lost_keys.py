@@ -312,6 +312,45 @@ def test_a_write_that_lost_only_its_body_has_a_finding_behind_its_keys_line(endi
     assert offences(partial(lose_two_bodies_of_one_key, ending)) == []
 
 
+async def lose_a_put_above_two_others(actors, second_is_whole, last, scene):
+    """The first loses its body, and the last is lost as named. Then east is given up."""
+    send, sites = scene.clients._send, scene.world.storage.sites
+
+    def put_as(actor):
+        scene.clients._send = lambda guard, change: send(Mock(wraps=guard, put=partial(guard.put, actor=actor)), change)
+        return scene.put(**BARE)
+
+    def states_of_first():
+        return [line.state for line in sites["west"].findings(each=True) if line.version == first]
+
+    await put_as(None)
+    await asyncio.sleep(2)
+    scene.ending.enter_context(scene.faults.lagging("blobs", 20))
+    first, second = [(await put_as(actor)).version for actor in actors]
+    if second_is_whole:
+        sites["west"].bodies["blobs"].objects[FILE, second] = sites["east"].bodies["blobs"].objects[FILE, second]
+    await asyncio.sleep(1)
+    scene.ending.enter_context(scene.faults.lagging("rows", 20))
+    if last == "maybe_lost":
+        scene.lose_outcomes()
+    put_as("cyd")
+    await asyncio.sleep(1)
+    del scene.clients._send
+    async with scene.failed_over():
+        assert (FILE, last) in scene.findings()
+        await asyncio.sleep(3)  # For the repair that needs no rejoin.
+        assert states_of_first() == ([] if second_is_whole else ["open"])
+        await scene.operator.order(Reconcile(give_up_on="east"))
+        assert states_of_first() == ([] if second_is_whole else ["given_up"])
+
+
+@pytest.mark.parametrize("last", ["lost", "maybe_lost"])
+@pytest.mark.parametrize("second_is_whole", [True, False])
+@pytest.mark.parametrize("actors", [("ada", "bob"), ("ada", None)], ids=["named", "unnamed"])
+def test_a_named_put_counts_as_replaced_only_by_a_whole_one(actors, second_is_whole, last):
+    assert offences(partial(lose_a_put_above_two_others, actors, second_is_whole, last)) == []
+
+
 async def put_to_a_shard_that_waits(scene):
     await scene.put(BAD[0], "west", links=())  # West's guard learns that shard's sealing key.
     with scene.faults._down([scene.world.storage.sites["west"].servers["rows"][1]]), scene.faults.stopped("east"):
