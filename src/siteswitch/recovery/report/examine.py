@@ -96,16 +96,15 @@ async def _flaws_of_lost(bodies: Bodies, intents: Iterable[Intent]) -> dict[Vers
     return found
 
 
-async def _flawed_behind(site: Site, window: Window, keys: list[Key]) -> list[Intent]:
-    """The `signed` puts of these keys that have their rows and not their bodies, and that no whole put has replaced."""
-    if not keys:
-        return []
-    heads, cell = await site.stores.heads(keys), site.stores.cell(keys[0]).at(Priority.RECOVERY)
+async def _flawed_behind(site: Site, window: Window, keys: Collection[Key], listed: set[Version]) -> list[Intent]:
+    """These keys' puts, from the first that names its actor, that have their rows and not their bodies, and that no
+    whole put has replaced. Later ones count though they name nobody: a repair takes a head with no finding as whole."""
     rowless = {loss.intent.version for key in keys for loss in window.lost.get(key, ())}
-    puts = [
-        i for key, head in heads.items() for i in window.signed[key] if head.last_delete < i.version <= head.version
-    ]
-    puts = sorted((put for put in puts if put.version not in rowless), key=lambda put: put.version)
+    puts = [i for key in keys for i in window.since_signed(key) if i.version not in rowless and i.version not in listed]
+    if not puts:
+        return []
+    heads, cell = await site.stores.heads({i.key for i in puts}), site.stores.cell(puts[0].key).at(Priority.RECOVERY)
+    puts = [i for i in puts if (head := heads.get(i.key)) and head.last_delete < i.version <= head.version]
     flawed: dict[Version, Flaw] = {}
     for store, bodies in cell.bodies.items():
         flawed |= await flaws(bodies, [put for put in puts if put.body and put.body.store == store])
@@ -168,7 +167,8 @@ async def examine(site: Site, operation: str, window: Window, keys: list[Key]) -
                 faults.setdefault(intent.key, set()).add(store)
 
     await together(check_bodies(store) for store in stores.bodies)
-    behind = await _flawed_behind(site, window, [key for key in faults if key in window.signed])
+    listed = {newest[key].version for key, at_fault in faults.items() if at_fault != {"rows"}}
+    behind = await _flawed_behind(site, window, faults, listed)
     whole = await stores.heads(key for key, intent in newest.items() if key not in faults and not intent.deleted)
     for key, head in whole.items() if window.waiting else ():
         whole[key] = replace(

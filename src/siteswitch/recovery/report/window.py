@@ -4,7 +4,7 @@ import asyncio
 import math
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
-from itertools import chain, islice
+from itertools import chain, dropwhile, islice
 
 from siteswitch.config import BodyStore
 from siteswitch.network.calls import Unreachable
@@ -37,8 +37,8 @@ class Window:
     beneath: dict[Key, list[Intent]] = field(default_factory=dict)
     """Older ones for which the newest cannot vouch, being conditional or of another epoch. And deletes, whose
     tombstones a restore may have taken since the promotion."""
-    signed: dict[Key, list[Intent]] = field(default_factory=dict)
-    """Older puts that name their actors. If the newest is not whole, a search for one of those must find the key."""
+    replaced: dict[Key, list[Intent]] = field(default_factory=dict)
+    """Older puts with bodies. If the newest is not whole, a search for the actor of one of those must find the key."""
     carried: dict[Key, Intent] = field(default_factory=dict)
     """The newest for each key whose parcel is safe."""
     sent: dict[Key, list[Intent]] = field(default_factory=dict)
@@ -72,8 +72,8 @@ class Window:
         if older is not intent:
             older, newer = (older, intent) if older.version < intent.version else (intent, older)
             self.written[intent.key] = newer
-            if older.sealed_actor and older.body:
-                self.signed.setdefault(intent.key, []).append(older)
+            if older.body:
+                self.replaced.setdefault(intent.key, []).append(older)
             if older.deleted or newer.expected or epoch_of(newer.version) != epoch_of(older.version):
                 self.beneath.setdefault(intent.key, []).append(older)
 
@@ -81,6 +81,12 @@ class Window:
         """The puts whose bodies these keys may need from the journal."""
         carried = [self.carried[key] for key in keys if key in self.carried]
         return carried + [put for key in keys for put in self.sent.get(key, ())]
+
+    def since_signed(self, key: Key) -> list[Intent]:
+        """The key's puts with bodies, in order, from the first that names its actor."""
+        newest = [put for put in [self.written.get(key)] if put and put.body]
+        puts = sorted([*self.replaced.get(key, ()), *newest], key=lambda put: put.version)
+        return list(dropwhile(lambda put: not put.sealed_actor, puts))
 
     def add_loss(self, loss: Loss) -> None:
         self.lost.setdefault(loss.intent.key, []).append(loss)
