@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from dataclasses import replace
 from functools import partial
+from unittest import mock
 
 import msgspec
 import pytest
@@ -19,6 +20,7 @@ from siteswitch.protocol.messages.keepers import Promise
 from siteswitch.protocol.messages.scribes import SetArming
 from siteswitch.protocol.operations import Arm, Disarm, Failover, Rejoin, Switch
 from siteswitch.recovery import forecast
+from siteswitch.scribe.move import Move
 from siteswitch_lab.simulation.armed import Sentry
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import ALL, MIXED, Layout
@@ -564,6 +566,32 @@ async def heal_in_the_hooks(scene, stops_east):
 @pytest.mark.parametrize("stops_east", [True, False])
 def test_the_new_site_serves_reads_while_the_hooks_run_and_then_writes(stops_east):
     play(heal_in_the_hooks, stops_east)
+
+
+async def lose_the_database_as_it_opens(scene, is_hooked):
+    hooks = {"stop": ("before", 1, True, 0), "tell": ("after", 0, True, 0)} if is_hooked else {}
+    log, faults = install(scene.world, **hooks), scene.faults
+
+    async def restart():
+        with faults._down(faults._servers("west", "rows") + faults._servers("west", "casebook")):
+            await asyncio.sleep(1)
+
+    def at_the_gate(move, await_hooks=Move.await_hooks):
+        faults.begin(restart())
+        return await_hooks(move)
+
+    await scene.arm()
+    await asyncio.sleep(3)
+    with faults.stopped("east"), mock.patch.object(Move, "await_hooks", at_the_gate):
+        failover = await scene.fired()
+    scene.world.config.hooks.clear()
+    assert (failover.outcome, failover.complete) == ("done", True)
+    assert log == [("stop", "east"), ("tell", "west")] * is_hooked
+
+
+@pytest.mark.parametrize("is_hooked", [True, False])
+def test_it_outlasts_a_restart_of_its_own_database(is_hooked):
+    play(lose_the_database_as_it_opens, is_hooked)
 
 
 async def die_after_opening(scene):
