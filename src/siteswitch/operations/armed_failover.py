@@ -5,6 +5,7 @@ A hook may stop that site, so none runs until the opening is safe, and nothing s
 """
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable, Coroutine
 from functools import partial
 
@@ -17,6 +18,7 @@ from siteswitch.protocol.arming import Arming, obstacle
 from siteswitch.protocol.messages.moves import Gate, Inquire, Progress, Seize
 from siteswitch.protocol.steps.armed import Seen, Step
 from siteswitch.runtime import clock
+from siteswitch.runtime.faults import FAULTS
 
 _READY_S = 5.0
 """The loss of the other site can make one of this site's checks slow."""
@@ -93,7 +95,8 @@ class Firing:
 
     async def _run_hooks(self) -> None:
         """They are told to act on the old site, so a controller that wakes late must see that it is still out."""
-        await self._run.save()
+        with contextlib.suppress(*FAULTS):  # The journal decides that, so the database need not answer.
+            await self._run.save()
         await self._site.journal.survey()
         state = self._run.confirmed_state
         if (
