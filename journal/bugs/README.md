@@ -423,6 +423,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A hold and a fence together outlasted the allowed pause](a-hold-and-a-fence-outlast-the-pause.md)
 - [`abort` said that it had ended a switch that went ahead](abort-outrun-by-its-switch.md)
 - [A write that never committed was listed as lost](applied-write-listed-as-lost.md)
+- [An armed failover ended at one failed save](armed-failover-ended-at-a-failed-save.md)
 - [The auditors can starve a store that is barely enough (open)](auditors-starve-a-weak-store.md)
 - [A rejoin did not put back the body beneath a lost write that stayed open](body-beneath-an-open-loss.md)
 - [A commit that was cancelled during `COMMIT` stalled its site's others](cancelled-commit-stalls-the-others.md)
@@ -562,6 +563,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A lost replay undid deletes and overwrote edits](lost-replay-undid-deletes.md)
 - [A lost rollback was replayed over a whole file](lost-rollback-overwrote-a-whole-file.md)
 - [A restored writer never finished listing 110,000 lost rows](many-absent-rows-never-listed.md)
+- [A named put that was given up ended as replaced](named-put-ended-as-replaced.md)
 - [After an upgrade from 0.3.0 in an emergency, no transaction committed](no-first-key-beside-a-fenced-site.md)
 - [A switch with a short pause stayed at a site that cannot write](no-way-back-after-a-short-pause.md)
 - [While a site wrote alone, `status` called no transaction at risk](nothing-at-risk-while-alone.md)
