@@ -47,3 +47,9 @@ Cassandra lists by token, so its listing cannot follow the rows. Once three quar
 
 In the simulator, with eight cells and one auditor whose calls take 25 times as long, the comparison ends within 20 s, where that auditor's part takes over 200 (computed).
 A piece can fall to another slow auditor, and then takes a quarter of that time: with two such auditors it took between 60 and 90 s. If the slow one is the Cassandra node, the pieces gain only by going side by side.
+
+## At the full size
+
+**It has shown no gain there, and one loss.** In [the next run](full-size/fourth-climb.md#why-cells-stood-still), on an overloaded site, sixteen cells compared their files in 542 to 922 s and the rest had not after 1,143.
+A stretch gives up on a failing store far sooner than a long listing did, and its cell then waited for all the others. That page has the patch.
+Three cells also had a store that was wrongly taken to have gone backwards, which discards the cursor.

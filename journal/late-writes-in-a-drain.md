@@ -2,7 +2,7 @@
 
 ## The problem
 
-At [the full size](where-the-time-goes.md#the-full-size) a switch's check took 18 s and its drain 8.5. The last drain took 1.3 s of a pause of 2.3, since the standby "came no closer than 1.0 s".
+At [the full size](where-the-time-goes.md#the-full-size-carried) a switch's check took 18 s and its drain 8.5. The last drain took 1.3 s of a pause of 2.3, since the standby "came no closer than 1.0 s".
 Forty thin cells took 13 s to check, so we first looked for work that grows with the cells. We found none. The thin cells' other run, which had no starved machine, checked in 1.2 s and drained the rest in 0.08.
 **Both steps wait for the slowest of many, and then began again for all.** That run's logs are gone, so the causes below come from reading the code, and from a model.
 

@@ -1,8 +1,45 @@
 # Where the time goes
 
-`siteswitch bench fleet judge` prints these tables from a run's record. [The third climb](full-size/third-climb.md) describes the run at the full size, and [the second](full-size/second-climb.md) the thin ones.
+`siteswitch bench fleet judge` prints these tables from a run's record. [The fourth climb](full-size/fourth-climb.md) and [the third](full-size/third-climb.md) describe the runs at the full size, and [the second](full-size/second-climb.md) the thin ones.
 
-## The full size
+## The full size, bare
+
+The newest run, at `1ed5f06b`, had the machines, data and load of the next section, and `carry_bytes = 0`. It failed, and never came to the loss of machines.
+
+|  | Half; 90%; the last, s | The least, s | Computing; sending; on disk; stolen; waiting, % | Waiting for | The last |
+| --- | --- | --- | --- | --- | --- |
+| loading | 213.9; 267.7; 767.4 (of 240) | 126: its computing spread over every core, or its bytes over every disk, whichever is longer | 39; 6; 1; 8; 46 |  | east-meter-72: a slower machine; east-meter-54: a slower machine; west-meter-72: a slower machine |
+| filling | 130.1; 182.7; 215.8 (of 228) | 2.4: a cell's texts and pages, read once from a disk | 22; 13; 1; 16; 48 | the stores' answers | west-web-111: a slower machine; west-web-113: a slower machine; west-web-112: a slower machine |
+| switch: from the command | 55.51; 55.84; 56.14 (of 40) | 0.16: a round trip to fence and hand over, and one for the first put | 29; 18; 2; 14; 37 | check 6.66 s; drain 41.84 s; fence 2.60 s; drain the rest 1.70 s; open the new epoch 1.92 s; write through a guard 4.83 s | 15: a slower machine; 36: a slower machine; 38: a slower machine |
+| switch: the pause | 5.021; 5.345; 5.647 (of 40) | 0.12: half a round trip to hand over, and one for the first put | 28; 18; 1; 13; 40 | check 6.66 s; drain 41.84 s; fence 2.60 s; drain the rest 1.70 s; open the new epoch 1.92 s; write through a guard 4.83 s | 15: a slower machine; 36: a slower machine; 38: a slower machine |
+| failover: puts | 5.8; 6.613; 8.215 (of 40) | 0.16: a round trip to seal the old epoch, and one for the first put | 29; 13; 2; 16; 40 | check 0.25 s; seal 0.33 s; apply tombstones 4.76 s; report 30.35 s; write through a guard 0.00 s | 19: a slower machine; 10: a slower machine; 9: a slower machine |
+| failover: the report | 16.31; 19.06; 34.1 (of 40) | 0.16: a round trip to seal the old epoch, and one to record that the report is complete | 38; 16; 2; 14; 31 | check 0.25 s; seal 0.33 s; apply tombstones 4.76 s; report 30.35 s; write through a guard 0.00 s | 37: a slower machine; 33: a slower machine; 38: more work |
+| comparing: files | 651.9; 798.3; 824 (of 15) | 1.73: a cell's index of files, read once from its three disks, with the rest beside that | 41; 20; 2; 11; 26 | the stores' answers | 15: a slower machine; 3: a slower machine; 17: one process with no time to spare |
+| comparing: content | 727.1; 762.4; 818.3 (of 32) | 1.73: a cell's index of files, read once from its three disks, with the rest beside that | 41; 20; 2; 11; 25 | the stores' answers | 21: one process with no time to spare; 31: a slower machine; 2: a slower machine |
+
+|  | Reads: median; p99, ms | Page puts: median; p99, ms | The least put, ms | Computing; sending; on disk; stolen; waiting, % |
+| --- | --- | --- | --- | --- |
+| steady_1.0 | 14.7; 1217.7 | 405.6; 1674.8 | 80 | 23; 17; 2; 18; 40 |
+| steady_0.8 | 14.7; 1579.2 | 430.1; 1843.5 | 80 | 24; 17; 2; 18; 39 |
+| survivor | 26.9; 2233.4 | 693.3; 1637.9 | 80 | 43; 20; 2; 13; 22 |
+
+The rows for comparing have only the cells that had ended by the switch. The loading's leaves out most of one shard's second load, which was done by hand.
+The rejoin has no row, since it did not end as done. By the controller's log it took 2 s to check, 6 to save the stranded writes, 334 to repair, 2 to catch up and 22 to repair again. A second `rejoin` took 37 s.
+West's cores were then 41% computing, 21% sending, 11% stolen and 25% idle.
+
+| Phase | Times the least | The tail, from 90% to the last | What it says |
+| --- | --- | --- | --- |
+| Filling | 90 | 15% | As before, half of all cores are idle. Twelve processes had not filled when the run went on. |
+| A switch, from the command | 350 | 1% | The check fell from 18.5 s to 6.7. The drain took 42 s, of which 24 were three rounds that waited for one cell's files. |
+| Its pause | 47 | 5% | The fence took 2.6 s, and waited for the same cell. |
+| A failover's puts | 51 | 20% | Applying the tombstones took 4.8 s. |
+| Its report | 210 | 44% | Half the cells took 16 s, for about 1,350 keys each. The last two were on slower machines. |
+| A page put | 5 at the median, and 21 to 23 at p99 | | Five starved cells had 97% of the slowest hundredth. |
+
+**What to do next, by this run.** First find why held pages go unconfirmed after a failover that loses writes. That cost over a quarter of the reads, and the repair and the comparison ran on the stores that it swamped.
+Then a cell must get past one starved Garage node, which held up the drain, the fence and five minutes of copying. A cell's comparison must not halt at a fault, nor begin again at a false alarm.
+
+## The full size, carried
 
 254 machines with 1,194 cores, 40 million pages of 2 KB, 400 million files of which most have 256 bytes, 2,000 edits and 400,000 reads a second, at `7cd3e082` and the defaults. The run passed.
 The switch is the one of two that paused for longer.
@@ -42,7 +79,7 @@ Two web processes had not filled when the run went on, and thirteen of the old s
 | The rejoin | 9, by its 82 s | Not measured | Catching up took 42 s, and the repair 25. |
 | A page put | 4 at the median, and 25 to 30 at p99 | | Machines were 44% idle, but 37 of them had over 30% stolen. |
 
-**What to do next, by this table.** The time still goes on waiting for the sickest cell. A listing needs a cursor, so that a fault costs seconds, and a slow lister's part of the content should move to others.
+**What that table said to do next.** The time still goes on waiting for the sickest cell. A listing needs a cursor, so that a fault costs seconds, and a slow lister's part of the content should move to others.
 A switch's check should not take 18 s. A cell needs a third place for its primary, since a starved replica left one with no writes for 111 s.
 Even the median cell misses the targets for the pause, the report and the comparison, so those need less work as well.
 

@@ -2,7 +2,7 @@
 
 The brief's site has 40 cells: 40 million pages, 400 million files, 2,000 edits and 400,000 reads a second. [Four cells](../the-climb.md) have run. This page has the steps for the four runs that
 lead to the whole, and what was done to the lab so that they waste no machine time. [A and B](first-runs.md) and [most of C](run-c.md) were made for 0.6.0, and [again](second-climb.md) for 0.7.0, when C did not get past its switches.
-[The third climb](third-climb.md) took C to its end, and **it passed.** **D has not been made.** Run C burns 20 core-hours a minute.
+[The third climb](third-climb.md) took C to its end, and **it passed.** [The fourth](fourth-climb.md) repeated it with nothing carried, and **failed.** **D has not been made.** Run C burns 20 core-hours a minute.
 
 | Run | Its question | Machines, as count x cores | Options of the run |
 | --- | --- | --- | --- |
@@ -58,6 +58,7 @@ the disk that loses unsynced writes, and `$RESULTS` the folder that you can copy
    | 5 | `release` | Give up every other machine, unless you want its logs. Packing the record takes a minute or two. |
    | 6 | `fetch` | Copy `$RESULTS/record.zip`. Run C's had 81 MB. |
 
+   Watch the count of machines while they load. A takeover ends its shard's load, and the run then waits in vain.
    A step that fails may skip its requests, so go by `action`. The run sees a cut by the silence of the machines' meters, and gives up on one that is 120 s late. It never runs a command on another machine.
    It prints each phase's rates as that ends. To end a run that is not worth going on with, send its process SIGTERM: it still packs its record.
    `record-so-far.zip` is written after every step. Puts are carried and a failover repairs at once, as in the product. `--carry-bytes 0` and `--no-repair` turn those off.
