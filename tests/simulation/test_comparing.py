@@ -6,9 +6,11 @@ import pytest
 from test_vanished_bodies import is_verified, lines, many, no_walk, offences, written
 
 from siteswitch.payload import Payload
+from siteswitch.protocol.keys import key_hash
 from siteswitch.protocol.operations import Failover
-from siteswitch.scrub import bodies, walk
+from siteswitch.scrub import bodies, scrubber, walk
 from siteswitch.scrub.scrubber import Scrubber
+from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.servers import Remote
 from siteswitch_lab.simulation.stores import bodies as memory_bodies
@@ -135,3 +137,34 @@ def test_a_slow_auditors_part_of_a_shared_store_is_listed_by_others(monkeypatch,
     monkeypatch.setattr(memory_bodies, "_PAGE", 5)
     monkeypatch.setattr("siteswitch.scrub.compare._LEAST_SAMPLE", 2)
     assert offences(list_slowly, Layout(shards=8, auditors=8), slow=slow) == []
+
+
+async def fail_beside_a_slow_cell(world, clients, faults, operator):
+    faults.loses_data = True
+    objects, west = await written(clients, many("blobs", 20)), world.storage.sites["west"].bodies["blobs"]
+    compare_names, began = scrubber.compare_names, world.loop.now
+
+    async def troubled(job, *terms):
+        if job.cell.index == 1:
+            await asyncio.sleep(60)
+        elif world.loop.now < began + 40:
+            await asyncio.sleep(5)
+            raise StoreError("its nodes do not answer")
+        async for step in compare_names(job, *terms):
+            yield step
+
+    with faults.stopped("east"):
+        west.lose(objects)
+        scrubber.compare_names = troubled
+        failover = await operator.order(Failover("west"))
+        assert not await is_verified(world, failover, 50)
+        assert lines(world, "west", failover.id).keys() == {key for key, _ in objects if key_hash(key) % 2 == 0}
+        assert await is_verified(world, failover, 15)
+        assert lines(world, "west", failover.id).keys() == {key for key, _ in objects}
+        scrubber.compare_names = compare_names
+
+
+def test_a_cell_whose_store_is_back_goes_on_before_the_others_have_ended(monkeypatch):
+    monkeypatch.setattr(Scrubber, "read_slowly", no_walk)
+    monkeypatch.setattr("siteswitch.operations.scrubbing._RETRY_S", 10)
+    assert offences(fail_beside_a_slow_cell, Layout(shards=2, auditors=2)) == []

@@ -44,6 +44,8 @@ class Walks:
     after_step: Callable[[], Awaitable[None]]
     keys: int = 0
     found: Counter[str] = field(default_factory=Counter)
+    _sound: int = field(default=0, init=False)
+    """The walks that are under way, less those whose step has failed."""
 
     def total(self, of: str) -> int:
         """How many bodies were `unread`, or were compared in one of the ways in `Coverage`, under any controller."""
@@ -65,12 +67,28 @@ class Walks:
         ]
 
     async def _step(self, ask: Callable[[], Awaitable[Coverage]]) -> Coverage:
-        """One that fails after minutes is tried again at once, and not only when every other cell has ended."""
+        """It is tried for as long as another walk goes on. A walk that raised would wait until all had ended."""
         with contextlib.suppress(*FAULTS):
             return await ask()
-        return await persist(ask, _RETRY_S)
+        self._sound -= 1
+        try:
+            while True:
+                try:
+                    return await persist(ask, _RETRY_S)
+                except FAULTS:
+                    if not self._sound:
+                        raise
+        finally:
+            self._sound += 1
 
     async def _walk(self, place: str, call: Scrub) -> None:
+        self._sound += 1
+        try:
+            await self._take_steps(place, call)
+        finally:
+            self._sound -= 1
+
+    async def _take_steps(self, place: str, call: Scrub) -> None:
         name = " ".join(filter(None, ["scrub", place, call.walk, str(call.part), call.store]))
         while (stored := self.cursors.get(name, "at ")) != _FINISHED:
             await give_way(self.site, URGENT if call.audit else GENTLE)  # Steps are few, so each can wait long.
