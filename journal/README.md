@@ -158,6 +158,8 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [peak-load](peak-load.md) | A benchmark that shows the collapse |
 | [collapses](collapses.md) | Commits go by sets, and a late store gets what it can answer. |
 | [write-waves](write-waves.md) | A write is a state machine, whose steps a guard takes in waves. |
+| [what-a-write-still-costs](what-a-write-still-costs.md) | The profile of a write, six attempts that were not kept, and the highest rates |
+| [rest](rest.md) | A deployment with nothing to do rests, until any news ends that. |
 | [sending-parcels](sending-parcels.md) | The scribe keeps no queue of parcels, and relays send their own. |
 | [quick-comparison](quick-comparison.md) | The comparison reads the rows beside the listing. |
 | [comparing-by-stretches](comparing-by-stretches.md) | A cell's comparison has a cursor, so another auditor carries on from it. |

@@ -45,7 +45,8 @@ We found no sound fix for the last two, nor for the cell that took no write for 
 
 A whole listing waited out a fault for as long as it had run, up to ten minutes. A stretch begins that count again, so it gives up after 10 to 25 s. The controller tries a step for 30 s more, and then leaves that cell until every other has ended.
 No log shows this. We infer it from the cursors: cell 19's was older than a fault 187 s after the failover, while cell 22, which had begun again, reached 4.2 million files.
-[A patch](../variants/comparison-keeps-trying.patch) has the controller try a step for as long as any other cell goes on. Its test fails without it, but it has not run on real machines.
+The controller now tries a step for as long as any other cell goes on. Its test fails without that, but it has not run on real machines.
+An independent check found no omission in it, and two weaknesses. A cell counts as failing until its retried step returns, so one can still stand still if all the others are in such a retry. And the tries do not back off from twenty a second.
 
 ## By hand
 

@@ -67,7 +67,7 @@ class Walks:
         ]
 
     async def _step(self, ask: Callable[[], Awaitable[Coverage]]) -> Coverage:
-        """It is tried for as long as another walk goes on. A walk that raised would wait until all had ended."""
+        """It is tried while any other walk is sound, since a walk that raised would wait until all had ended."""
         with contextlib.suppress(*FAULTS):
             return await ask()
         self._sound -= 1
