@@ -167,6 +167,7 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [unfilled-processes](unfilled-processes.md) | A balancer passes over a process that holds few of its pages. |
 | [held-pages](held-pages.md) | Web processes hold their cell's pages and check only versions, and what slow clients may tie up |
 | [notices](notices.md) | Held pages learn through the cache that a file which they list has gone |
+| [reads-after-a-large-loss](reads-after-a-large-loss.md) | Why the survivor shed reads at the full size: a cell's two cache nodes were both emptied |
 | [cheap-misses](cheap-misses.md) | Cold files, filling by rendering, and counting packets on small machines |
 | [first-working](first-working.md) | The version that later ones are measured against |
 | [figures](figures.md) | The runs behind the published figures, the failed ones, and earlier comparisons |

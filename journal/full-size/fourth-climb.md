@@ -29,11 +29,11 @@ Loaded pages had 2 KB, and loaded files after the first million 256 bytes. In th
 
 | What | The evidence |
 | --- | --- |
-| **After a failover that loses writes, the survivor sheds over a quarter of its reads,** in nearly every cell. | 26% failed until the rejoin and 31% during it, against 0.8 and 2.2% with carried puts. Held pages that had to be checked against the stores rose from 160 a second to 60,000 within eight minutes, and those that the cache lacked from 2,300 to 44,000. No cache was full. We suspect the notices about lost files, of which a cache node keeps 1,000, after which a process doubts every page that lists a file. **That is not traced.** |
+| **After a failover that loses writes, the survivor sheds over a quarter of its reads,** in nearly every cell. | 26% failed until the rejoin and 31% during it, against 0.8 and 2.2% with carried puts. Held pages that had to be checked against the stores rose from 160 a second to 60,000 within eight minutes, and those that the cache lacked from 2,300 to 44,000. No cache was full. We suspected the limit on notices about lost files. [The cause](../reads-after-a-large-loss.md) is that each cell's cache node and its spare were both emptied, after which a process doubts every page that lists a file. |
 | **Our cursor let cells stand still.** | Sixteen cells compared their files, in 542 to 922 s, where thirty-nine had taken 268 to 594 s before. No other ended in the next 220 s, though there were no edits, and three were still under a fifth of the way. See below. |
 | The repair is slow beside that. | It took 334 s for its first pass, on databases that did twice the steady work of a writer. Forty thin cells had taken 92 s. |
 | One starved Garage node of three stops its cell's copying. | West's cell 22 was five minutes behind on files, for the last two with no edits, while a host took 69% of one machine. It caught up within 15 s of our cutting that machine's power. The same cell was last in the switch's first three rounds, and at its fence. |
-| A store is taken to have gone backwards when it has not. | That was logged six times in four cells, and nothing had been restored. We infer that two auditors wrote one watermark while one was standing in. Each time, pages that list that cell's files are doubted, and its comparison begins again. |
+| A store is taken to have gone backwards when it has not. | That was logged six times in four cells, and nothing had been restored. Two auditors that write one watermark [can cause it](../reads-after-a-large-loss.md#stores-that-had-not-gone-backwards), which fits three of the six. Each time, pages that list that cell's files are doubted, and its comparison begins again. |
 | The switch's check is quicker, and the rest is not. | The check took 6.7 s, against 18.5. The drain took 42 s and the pause 5.2, with nothing carried and the comparison under way, so they say little about the drain's changes. |
 | The content still waits for its last part. | No cell ended before 724 s. Nothing logs the pieces, so we cannot say whether they helped. |
 | The slowest puts are those of a few starved cells. | Five cells had 97% of the slowest hundredth of the steady page puts. Each had a machine with 40 to 55% stolen. The median cell's p99 was 0.72 s and the best 0.50, so even well machines miss 250 ms with bare puts. |
