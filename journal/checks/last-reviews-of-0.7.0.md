@@ -27,6 +27,35 @@ The judge raised one alarm, in the first run, and was wrong: it demanded a compl
 
 **Not tried:** several cells behind HAProxy; Cassandra with the gateways; an armed failover's hooks on a lab; a failover at 2,000 writes a second with the old site back in seconds. Nothing showed that the deployment was at rest in `rested`. Under subscriptions, the far site's `rows` URL stays an address even with `names`.
 
+## The check after the last fixes
+
+Another checker, who wrote none of the code, repeated the records on 2eb9ea1b. Each ran once, two at a time, at a load average of 30 to 130. **All six passed, with no alarm.**
+
+| Run | Moves | Requests | Acknowledged writes | Verdict |
+| --- | --- | --- | --- | --- |
+| `bounced ha names store_tls=true`, two workers | 2 failovers, 1 switch | 10,724 | 3,050 | All 22 rules held. |
+| `lone witness=false` | 1 failover, 2 switches | 8,861 | 3,075 | 21 held. |
+| `rested` | 2 failovers, 1 switch | 12,978 | 4,137 | 21 held. |
+| `restored names 'replication="journal"'` | 3 restores, 1 failover, 1 switch | 19,718 | 6,167 | 21 held. |
+| `armed` | 3 failovers, which all fired unaided | 16,955 | 4,983 | 20 held. |
+| `moves/record.py RUNS overload` | 1 failover, 1 switch | 84,189 | 34,104 | All 13 of the drills' promises held. |
+
+A rule that is not counted had no case. `armed` makes no switch, and only in the first run was a file with no open write unavailable after a failover (3 reads). In each of the first five records the judge caught all 18 planted errors. Every rejoin ended `done`, and so did every move but the lone failover, whose report is rightly incomplete.
+
+These were looked into, and break no promise:
+
+- `overload` counted one false alarm in 68 lines. Its report lists a page of an editor, whose writes the judge does not see. It ended with 14 conflicts, each with a rival.
+- In `armed`, one S3 put to the frozen writer ended as 500, which leaves its outcome open. The gateway logged no failure. It was probably an upload in parts, whose error within a 200 boto3 turns into 500, but the record does not say.
+- Each closing `check` needs attention, with warnings alone. The nodes' files have no `[adopt]`, and in the first run the operator's `rows` URLs differ from theirs too.
+- Auditors and scribes log "Future exception was never retrieved" for a `ConnectionResetError`, 29 times in the four runs that were searched. The first run also logged one fatal error of a closed TLS transport. Neither was traced further.
+
+**This check does not cover:**
+
+- The three last fixes themselves, which rest on their own tests. No run arms a failover with hooks, makes one cell's comparison fail beside another's, or checks a search by actor.
+- The scenes `moves`, `nodes`, `troubled` and `reseated`, so neither a replaced place nor `rekey`. Nor the HTTP guard, upgrades, the long drills, the full size, or what is listed above as not tried.
+- A report's completeness under a large loss. No report of the first five runs had over five keys, and both of `rested` were empty. `overload` stalls no store.
+- The promises beyond the judges' rules, which is most of [the list](promises-of-0.7.0.md). The [known issues](../../docs/known-issues.md) stand.
+
 ## New tests
 
 - test_doubted_looks.py. Six safeguards of the conditional put that takes one round trip had no case in test_early_conditions.py. With each one taken out of `Waves._foresee`, exactly its own new case fails. Two cases set the guard's state directly. The conditions in its callers were not taken out.
