@@ -105,3 +105,36 @@ Here 0.6.1 was unchanged. The host starved both machines in the first round. The
 
 In each quiet run the first switch was the worst. At `d2874237` the worst were 0.32 and 0.28 s, on another machine, so we cannot say whether that has grown.
 Of the armed failover's time after it fires, 0.40 to 0.45 s goes to applying the tombstones.
+
+## The last timings
+
+0.6.1 was unchanged. **The newer commit has only two runs.** We had allowed 100 s for `bench emergency`, which takes about 170, so our time limit interrupted its third `bench pause` after 79 s, with no result.
+Its third emergency and three planned runs of the peak load never started. The report's examination changed again after `fee71bfa`, and that is not timed here.
+
+| | 0.6.1 | `fee71bfa` |
+| --- | --- | --- |
+| CPU-seconds waited for the host, over both benchmarks | 48, 49, 22 | 327, 36 |
+| `bench pause --switches 6 --pages 10000 --no-patroni` | | |
+| The median pause, s | 0.35, 0.36, 0.38 | 0.37, 0.33 |
+| The worst, s | 0.48, 0.47, 0.42 | 0.42, 0.44 |
+| The longest switch, s | 3.6, 3.2, 2.9 | 5.0, 3.2 |
+| Switches aborted | 0, 0, 0 | 0, 0 |
+| Writes | 102,045, 99,794, 99,178 | 114,905, 103,718 |
+| Clients' errors during switches | 13, 0, 0 | 0, 0 |
+| Writes unserved | Not counted | 0, 0 |
+| The slowest write, s | Not counted | 1.00, 0.91 |
+| A write's p50 between switches, ms | 153, 152, 142 | 213, 168 |
+| Its p99, ms | 707, 336, 237 | 355, 280 |
+| Its p50 during switches, ms | 177, 169, 160 | 245, 183 |
+| Its p99, ms | 1439, 682, 675 | 590, 557 |
+| The generator's p99 lateness, ms | 22, 23, 18 | 65, 40 |
+| `bench emergency`, with about 57,300 keys | | |
+| Until writes open, s | 2.69, 2.77, 2.80 | 0.79, 0.79 |
+| Until the report is complete, s | 2.55, 2.25, 2.04 | 2.70, 2.27 |
+| Reading it to its end, s more | 2.00, 1.78, 1.64 | 1.20, 1.11 |
+| The rejoin and repair, s | 12.7, 12.4, 12.2 | 12.8, 11.4 |
+
+Only the opening and the reading are clearly quicker than in 0.6.1.
+
+**The pause is longer than the 0.27 s of `ed8fcb29`'s quiet runs, and a write between switches is slower than in 0.6.1,** even in the quieter round. There the six pauses were 0.37, 0.44, 0.41, 0.27, 0.25 and 0.29 s.
+A stall of the host during the first three would explain that, and so would a change that made the code slower. We have the host's waiting only for the whole round, so these runs cannot tell which.

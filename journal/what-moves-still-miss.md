@@ -14,7 +14,7 @@ with [the changes to the drain](late-writes-in-a-drain.md), in turn on a 32-thre
 | Its first delete | 225 | 267 to 333 | 160 |
 | The pause, which is the worst kind's gap | 270 | 330 to 355 | 120 |
 
-The target is 200 ms for the median, and 300 for the worst. Files and deletes miss it about equally, so both would have to gain.
+The target is 200 ms for the median, and 300 for the worst. [Two later runs](timings-of-0.7.0.md#the-last-timings) had medians of 370 and 330. Files and deletes miss it about equally, so both would have to gain.
 
 | Where the time goes | How much | What would remove it |
 | --- | --- | --- |
@@ -49,10 +49,10 @@ This trace, by [timeline.py](promoting/timeline.py), is one run with half as man
 | Found | The change | What it gains by itself |
 | --- | --- | --- |
 | Each read that missed a body had its auditor ask the casebook whether the failover repairs at once. Those 290 calls waited 12 s in all, for the connections on which the report records its lines. | Reads that miss together share one call. | Five of six connections stay free. Not timed. |
-| The export's database and its encoding took turns. | It reads the next page meanwhile. | Up to a third of each page, or 0.3 s (computed) |
+| The export's database and its encoding took turns. | It reads the next page meanwhile. | We computed up to 0.3 s. With the next change, reading took 1.20 and 1.11 s, from 1.19 to 1.39 on another machine. |
 | Every page was searched for characters to escape. | Not if it is plain ASCII. | 0.03 of the export's 0.33 s of CPU (profile) |
 
-We expect about 3.1 s from these, which still misses.
+We expected about 3.1 s from these, and [measured 3.90 and 3.39](timings-of-0.7.0.md#the-last-timings), the first on a starved host. The report itself is no quicker, and the reading's gain is within the spread of the earlier runs.
 
 | Not built | Why |
 | --- | --- |
