@@ -72,7 +72,15 @@ The goal was 2,000. They ran in batches of 40, each on main as it then was. One 
 | dbf68159 | 7400920 to 7400959 | 0 | 0 | 40 | 0 |
 | 7eae2b5b | 7400960 to 7400999 | 40 | 0 | 0 | 0 |
 | 1401acc4 | 7401000 to 7401079 | 40 | 40 | 0 | 0 |
-| All 1,080 | | 560 | 280 | 240 | 2 |
+| b33e5a2b | 7401080 to 7401119 | 0 | 0 | 40 | 0 |
+| 9824920c | 7401120 to 7401159 | 40 | 0 | 0 | 0 |
+| 1faec0b0 | 7401160 to 7401439 | 120 | 80 | 80 | 2 |
+| fee71bfa | 7401440 to 7401559 | 80 | 40 | 0 | 0 |
+| 28d3cdf4 | 7401560 to 7401679 | 40 | 40 | 40 | 0 |
+| 12850e93 | 7401680 to 7401759 | 40 | 0 | 40 | 0 |
+| 052c61db | 7401760 to 7401839 | 40 | 40 | 0 | 2 |
+| 713d926a | 7401840 to 7401999 | 80 | 40 | 40 | 0 |
+| All 2,000 | | 1,000 | 520 | 480 | 6 |
 
 | Seed | Fault | End |
 | --- | --- | --- |
