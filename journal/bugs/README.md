@@ -719,5 +719,6 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [No fix: a database's last copy lacks what the lost primary took alone](last-copy-lacks-lone-writes.md)
 - [Listed faults that break no promise](limits-that-break-no-promise.md)
 - [The resend of a lost write was acknowledged, and nothing was written](resend-acknowledged-for-lost-write.md)
+- [Two restarted keepers and a frozen one held up a switch's abort (not fixed)](restarted-keepers-hold-up-an-abort.md)
 - [A switch said that a blob store had restarted, though none had](silent-store-called-restarted.md)
 - [No fix: a machine whose clocks were stopped may serve a deleted key](suspended-machine-serves-a-deleted-key.md)
