@@ -459,6 +459,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [Just after a switch, a client did not see its own write](editor-misses-own-write-after-a-switch.md)
 - [Puts that never committed stayed open, since an emptied keeper did not vote yet](emptied-keeper-not-heard.md)
 - [The test of the guard's eviction passed by luck](eviction-test-passed-by-luck.md)
+- [Puts that never committed stay open, since a failover asks only once for their parcels](failover-asks-once-for-a-parcel.md)
 - [A failover whose controller had died took effect in the middle of a rejoin](failover-back-waits-for-the-rejoin.md)
 - [A failover whose scribe restarted as it sealed was taken up by nobody](failover-dropped-by-its-scribe.md)
 - [A failover dropped a write that a restore had lost, as replaced](failover-moots-a-restored-write.md)
