@@ -716,6 +716,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [No fix in the harness: a blob store that acknowledges before it syncs](blob-store-does-not-sync.md)
 - [No fix in the harness: a blob store that answers from one stale copy](blob-store-reads-one-copy.md)
 - [No fix: a report is complete before the stores are compared](complete-before-stores-are-compared.md)
+- [A deposed guard acknowledged puts that an armed failover had not counted](deposed-guard-acknowledges-past-the-consent.md)
 - [Not reproduced: two healthy files were reported dangling during a switch](healthy-files-reported-dangling.md)
 - [No fix: a database's last copy lacks what the lost primary took alone](last-copy-lacks-lone-writes.md)
 - [Listed faults that break no promise](limits-that-break-no-promise.md)

@@ -1,0 +1,22 @@
+# A deposed guard acknowledged puts that an armed failover had not counted
+
+**Found by** seed 7401433 of the simulator, with `--armed`. It replays at `1faec0b0`: "lost 3 acknowledged writes, with consent to 0".
+
+**How it showed.** Nothing was carried, and no store or disk lost data.
+
+| Seconds | Event |
+| --- | --- |
+| 50.42 | East can send, and hears nothing. Five puts of three files wait, with their intents at the other two places. |
+| 53.79 | West begins to seal the journal. The cut heals at 53.83. |
+| 53.87 | East hears that the intents are safe. It stores the bodies and commits the rows, but can record no outcome. |
+| 53.88 | West counts no loss. That is true so far: a bare put with no outcome has been acknowledged to nobody. |
+| 53.98 | The rows have reached west by the database's own replication. The bodies have not. |
+| 54.07 | The promotion finds the rows, and records the puts as committed. |
+| 54.12 | East's guard reads those outcomes in west's epoch, and acknowledges all five. |
+| 54.48 | The report lists the three files as dangling. |
+
+**Cause.** The fault is the product's. The count leaves out bare puts with no outcome, as if the seal kept them from ever being acknowledged. But `Admission._confirm` accepts an outcome whoever recorded it, and a promotion records one on the strength of the row alone.
+
+**Harm.** The report is complete, and the files are unavailable until they are repaired or written again. If the old site never returns, acknowledged puts are lost beyond the consent.
+
+**Fix.** None yet. A guard of the old site should answer that the outcome is unknown if a failover recorded it. Counting the open puts instead would make a consent of 0 decline under any load.
