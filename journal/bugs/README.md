@@ -446,6 +446,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [After each site had gone on in turn, a delete stood at one site only](delete-stands-at-one-site.md)
 - [Deleted keys' bodies stayed after the writer's database was wiped](deleted-bodies-after-a-wipe.md)
 - [A report listed a write that its own site had deleted](deleted-write-listed-after-a-wipe.md)
+- [A deposed guard acknowledged puts that an armed failover had not counted](deposed-guard-acknowledges-past-the-consent.md)
 - [A disputed key read as "not found" during a rejoin](disputed-key-read-as-not-found.md)
 - [A repair's write that never committed replaced a lost edit](doomed-write-replaced-a-lost-edit.md)
 - [A doubted row held up its acknowledged change](doubted-row-holds-up-its-change.md)
@@ -716,7 +717,6 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [No fix in the harness: a blob store that acknowledges before it syncs](blob-store-does-not-sync.md)
 - [No fix in the harness: a blob store that answers from one stale copy](blob-store-reads-one-copy.md)
 - [No fix: a report is complete before the stores are compared](complete-before-stores-are-compared.md)
-- [A deposed guard acknowledged puts that an armed failover had not counted](deposed-guard-acknowledges-past-the-consent.md)
 - [Not reproduced: two healthy files were reported dangling during a switch](healthy-files-reported-dangling.md)
 - [No fix: a database's last copy lacks what the lost primary took alone](last-copy-lacks-lone-writes.md)
 - [Listed faults that break no promise](limits-that-break-no-promise.md)

@@ -19,4 +19,10 @@
 
 **Harm.** The report is complete, and the files are unavailable until they are repaired or written again. If the old site never returns, acknowledged puts are lost beyond the consent.
 
-**Fix.** None yet. A guard of the old site should answer that the outcome is unknown if a failover recorded it. Counting the open puts instead would make a consent of 0 decline under any load.
+**Fix.** A guard of the deposed site confirms no commit whose outcome was recorded after a failover. Its client is told that the outcome is unknown, and a resend at the new site brings the body. The seed is the same up to 54.12 s, where the five puts now end as unknown. Counting the open puts instead would make a consent of 0 decline under any load.
+
+**Cost.** This holds after any failover, and also for a delete or a put that did arrive whole.
+
+**Left.** Such a put still makes its key unavailable until it is repaired or sent again, even at a consent of 0. model/armed.pml has not been changed to show this path.
+
+**Test.** `test_the_old_site_acknowledges_no_put_that_the_count_left_out`, in tests/simulation/test_armed.py, fails without the fix. It also fails at `e0c9c319`.

@@ -305,6 +305,21 @@ def test_carried_and_replaced_writes_are_no_loss():
     play(lose_nothing, layout=Layout(carry_bytes=MIXED))
 
 
+async def commit_unheard(scene):
+    """The put's row reaches west and its body does not. East's guard outlives its scribe, and reads west's epoch."""
+    await scene.arm()
+    await asyncio.sleep(3)
+    with scene.faults.lagging("blobs", 600), contextlib.ExitStack() as later:
+        scene.at("rows.commit", lambda: later.enter_context(scene.frozen("east-scribe-0")))
+        put = await scene.clients.write(scene.clients.new_put(FILE), "east")
+        failover = await scene.fired()
+    assert (failover.outcome, failover.counts.get("dangling"), put.outcome) == ("done", 1, "unknown")
+
+
+def test_the_old_site_acknowledges_no_put_that_the_count_left_out():
+    play(commit_unheard, layout=Layout(scribes=1))
+
+
 async def forward(scene, erased):
     """The put's row is in a parcel, and its body only in west's store."""
     await scene.arm()

@@ -125,7 +125,8 @@ class Admission:
         self._fates.submit((version, fate))
 
     def confirm(self, version: Version, fate: Fate) -> asyncio.Future[bool]:
-        """Reports an outcome. The result is whether the journal safely has that one, whoever recorded it."""
+        """Reports an outcome. The result is whether the journal safely has that one, whoever recorded it. But the
+        site that a failover has deposed is not told of a commit which that failover recorded."""
         return self._confirmations.submit((version, fate))
 
     async def _confirm(self, fates: list[tuple[Version, Fate]]) -> Sequence[bool]:
@@ -138,11 +139,27 @@ class Admission:
         async def agrees(version: Version, fate: Fate) -> bool:
             while (safe := await self._outcome(version)) is None and clock.now() < deadline:
                 await asyncio.sleep(_AGAIN_S)
-            return safe is not None and safe[0] == fate
+            if safe is None or safe[0] != fate:
+                return False
+            return fate != Fate.COMMITTED or await self._may_acknowledge(version, safe[1], deadline)
 
         others = [one for one, done in zip(fates, recorded, strict=True) if not done] if recorded else fates
         read = dict(zip(others, await together(itertools.starmap(agrees, others)), strict=True)) if others else {}
         return [read.get(one, True) for one in fates]
+
+    async def _may_acknowledge(self, version: Version, entry: Version, deadline: float) -> bool:
+        """The old site acknowledges nothing on a failover's word. A failover takes a row for a commit though the body
+        may be missing, and an armed one has counted such a put as never acknowledged."""
+        if epoch_of(entry) == epoch_of(version):
+            return True
+
+        def knows_the_epoch() -> bool:
+            return self._holder.state is not None and self._holder.state.epoch >= epoch_of(entry)
+
+        await self._lease.changed.until(knows_the_epoch, max(0, deadline - clock.now()))
+        if not (state := self._holder.state) or not knows_the_epoch():
+            return False
+        return state.writer == self._site.name or not any(version < opened <= entry for opened in state.failovers)
 
     def _has_moved(self, since: Version) -> bool:
         state = self._holder.state
