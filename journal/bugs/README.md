@@ -720,6 +720,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [Not reproduced: two healthy files were reported dangling during a switch](healthy-files-reported-dangling.md)
 - [No fix: a database's last copy lacks what the lost primary took alone](last-copy-lacks-lone-writes.md)
 - [Listed faults that break no promise](limits-that-break-no-promise.md)
+- [One parcel that no keeper had stopped the refill of all the others](one-missing-parcel-stops-a-refill.md)
 - [The resend of a lost write was acknowledged, and nothing was written](resend-acknowledged-for-lost-write.md)
 - [Two restarted keepers and a frozen one held up a switch's abort (not fixed)](restarted-keepers-hold-up-an-abort.md)
 - [A switch said that a blob store had restarted, though none had](silent-store-called-restarted.md)

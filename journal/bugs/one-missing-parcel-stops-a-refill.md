@@ -1,0 +1,18 @@
+# One parcel that no keeper had stopped the refill of all the others
+
+**Found by** seed 7401774 with `--carry all --repair`, at 052c61db: "#917 (f4 29-872, at west) was safe, and yet lacked its body". The refill is the same in e0c9c319.
+
+**How it showed.** Keepers got old or empty disks, one at a time, each after the last was voting again.
+
+| Second | What happened |
+| --- | --- |
+| 105.2 | A put is acknowledged as carried. West and the witness hold its parcel, and east is cut off from west. |
+| 106.3 | The witness gets an old disk. It votes at 116.7, and then asks again and again for its first batch of parcels, which no keeper has. It never asks for this one, though west has it. |
+| 119.2 | West's keeper gets an old disk, and at 122.4 west loses power. |
+| 123.0 | A failover's complete report lists the put as `dangling`. |
+
+The key is unavailable and reported, so no answer is wrong. But the put's body is lost if the old site never returns. The loss of west alone would have been enough.
+
+**Cause.** This is a fault of the product. `Depot.refill` stores nothing of a batch, and goes no further, while any parcel in it is neither found nor denied by a quorum. A keeper denies nothing until its own refill has ended. So two keepers that are both refilling wait for each other over any parcel that none has, such as that of a put that went bare. That lasts until both sites' marks pass the put. Meanwhile they vote without their parcels, and do not check their files either.
+
+**Fix.** None yet. A keeper whose refill is in doubt must still fetch every parcel that another has, and go on denying none.
