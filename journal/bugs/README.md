@@ -573,6 +573,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A repair at the old site closed a failover's finding, and the stranded write was dropped](old-site-ends-the-failovers-findings.md)
 - [The old site's unfinished puts stopped the new writer](old-sites-puts-swamp-the-keepers.md)
 - [A failover to an old standby made conflicts of ordinary history](old-standby-invents-conflicts.md)
+- [One parcel that no keeper had stopped the refill of all the others](one-missing-parcel-stops-a-refill.md)
 - [An overruled choice left a page unavailable](overruled-choice-left-a-page-down.md)
 - [What a resend had overwritten was left out, or was a conflict for nothing](overwritten-write-misreported.md)
 - [After an incomplete failover, Django could not finish a file's delete](own-delete-taken-for-resend.md)
@@ -720,7 +721,6 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [Not reproduced: two healthy files were reported dangling during a switch](healthy-files-reported-dangling.md)
 - [No fix: a database's last copy lacks what the lost primary took alone](last-copy-lacks-lone-writes.md)
 - [Listed faults that break no promise](limits-that-break-no-promise.md)
-- [One parcel that no keeper had stopped the refill of all the others](one-missing-parcel-stops-a-refill.md)
 - [The resend of a lost write was acknowledged, and nothing was written](resend-acknowledged-for-lost-write.md)
 - [Two restarted keepers and a frozen one held up a switch's abort (not fixed)](restarted-keepers-hold-up-an-abort.md)
 - [A switch said that a blob store had restarted, though none had](silent-store-called-restarted.md)

@@ -15,4 +15,10 @@ The key is unavailable and reported, so no answer is wrong. But the put's body i
 
 **Cause.** This is a fault of the product. `Depot.refill` stores nothing of a batch, and goes no further, while any parcel in it is neither found nor denied by a quorum. A keeper denies nothing until its own refill has ended. So two keepers that are both refilling wait for each other over any parcel that none has, such as that of a put that went bare. That lasts until both sites' marks pass the put. Meanwhile they vote without their parcels, and do not check their files either.
 
-**Fix.** None yet. A keeper whose refill is in doubt must still fetch every parcel that another has, and go on denying none.
+**Fix.** If a refill fails, the keeper also runs `mend` over all that it may have forgotten. That fetches each lacking parcel from any keeper that has it, and passes over the rest. The refill goes on beside it, and still alone decides when the keeper may deny a parcel.
+
+The seed passes, but its timing moves. It also passes if the fix is applied only from second 116, when the put, both old disks and the power loss come at the same moments as before.
+
+**What is left.** A keeper votes before it has its parcels back, so a site that is lost in that time can still take the only copy. `mend` waits at a missing parcel while any keeper is silent. Two keepers in doubt still ask each other every 50 ms or so, until the marks pass the put.
+
+**Test.** `test_a_parcel_that_no_keeper_has_does_not_hold_up_the_others`, in tests/simulation/test_stuck_refills.py.
