@@ -26,3 +26,5 @@
 **Left.** Such a put still makes its key unavailable until it is repaired or sent again, even at a consent of 0. model/armed.pml has not been changed to show this path.
 
 **Test.** `test_the_old_site_acknowledges_no_put_that_the_count_left_out`, in tests/simulation/test_armed.py, fails without the fix. It also fails at `e0c9c319`.
+
+**An independent reading** found no loss in the fix, and three paths that may still bypass it. None was reproduced: a resend at the deposed site that `_repeat_answer` answers without `confirm`, a fail-back within the wait, and a transaction's `_committed_in`, which is probably harmless since transactions arrive whole.

@@ -1,6 +1,7 @@
 # The long checks of 0.7.0
 
-The last runs come first. Of the 67 drills, 50 have passed on some commit of 0.7.0, most in one form of four. **`make drills` has not run whole.** No drill or seed of the last runs showed a loss or a wrong answer.
+The last runs come first. Of the 67 drills, 58 have passed on some commit of 0.7.0, most in one form of four, and `saturated-link` fails. **`make drills` has not run whole.**
+Six of the last 2,000 seeds failed. Two of them showed ways to lose an acknowledged put, which are fixed. **Two others still fail,** and are known issues.
 
 ## The last drills
 
@@ -50,7 +51,28 @@ An independent check read the changes to the drill and to the checkers.
 
 We had feared that forwarded uploads would take the premises from the runs with `--carry-bytes 8192`. All 10 passed, with no premise missing.
 
-`make test` runs bare-site and rolling-restart. The other 15 have no recorded run on 0.7.0: restored-primary, stalled-replica, restarted-replica, hasty-wipes, filled-nodes, orphaned-repairs, cuts-before-switches, cuts-after-switches, full-link, saturated-link, overload, swamped-stores, starved-content, famished-content, scrambled-starts. Nor did the long tests with `--load rough`, `--load heavy` or `drill random` run.
+Ten more runs came after those.
+
+| Drill | Form | Commit | Seconds | Load: mean, most | Result |
+| --- | --- | --- | --- | --- | --- |
+| stalled-replica | `--repair` | 1faec0b0 | 128 | 66, 90 | Pass |
+| cuts-after-switches | `--replication journal` | 1faec0b0 | 118 | 35, 60 | Pass |
+| overload | Plain | 1faec0b0 | 130 | 111, 162 | **Fail** |
+| overload | Plain | 2eb9ea1b | 70 | 29, 31 | Pass |
+| orphaned-repairs | `--repair --carry-bytes 8192` | 1faec0b0 | 365 | 95, 162 | Pass |
+| cuts-before-switches | Plain | 1faec0b0 | 132 | 25, 29 | Pass |
+| scrambled-starts | `--repair` | 1faec0b0 | 156 | 25, 29 | Pass |
+| full-link | `--repair` | 253a18be | 60 | 20, 45 | Pass |
+| restored-primary | Plain | 253a18be | 80 | 31, 54 | Pass |
+| saturated-link | `--repair --carry-bytes 8192` | 253a18be | 82 | 35, 54 | **Fail** |
+
+Both failures were of the scenario, and broke no promise.
+
+- **`overload`** ran while we had started too many labs. Its own clients sent 5 s late, writes went unanswered, and refusals took 12 s against a limit of 1. We ran it once more, on a quieter machine, to tell the machine from the product.
+  That pass does not show that a starved site sheds its load in time.
+- **`saturated-link`** gave page writes a p99 of 0.442 s with the witness and 0.723 s without, against a limit of 0.4. The machine was shared, but not starved. We have not traced it or run it again.
+
+`make test` runs bare-site and rolling-restart. Six have no recorded run on 0.7.0: restarted-replica, hasty-wipes, filled-nodes, swamped-stores, starved-content and famished-content. Nor did the long tests with `--load rough`, `--load heavy` or `drill random` run.
 
 ## The last seeds
 
@@ -86,6 +108,13 @@ The goal was 2,000. They ran in batches of 40, each on main as it then was. One 
 | --- | --- | --- |
 | 7400085, `--carry all --repair` | A false alarm: "two writes committed" as one version. A failover applied an early put, and the old site, which was cut off, then committed the same put. The checker's record of an applied put lacks its condition, so the two differed. | It now takes them for one if the row and the request are the same. The seed then passed. Its script is in tests/simulation/test_excuses.py. |
 | 7400274, with `--newcomers` too | The simulated operator listed the newcomers before the first epoch, so [none opened, and nothing said why](../bugs/spares-stop-the-first-start-unexplained.md). | `check` says why, and that operator waits. The seed then passed. |
+| 7401378, `--carry all --repair` | [Two restarted keepers held up a switch's abort](../bugs/restarted-keepers-hold-up-an-abort.md), beyond what the checker allows. | Not fixed, and the checker was not eased. Nothing is lost. |
+| 7401433, `--armed` | [A deposed guard acknowledged puts](../bugs/deposed-guard-acknowledges-past-the-consent.md) that an armed failover had not counted. | Fixed, and the seed then passed. |
+| 7401774, `--carry all --repair` | [One missing parcel stopped a keeper's refill](../bugs/one-missing-parcel-stops-a-refill.md), and a carried put then lost its body. | Fixed, and the seed then passed. |
+| 7401778, `--carry all --repair` | [A failover asks only once for a parcel](../bugs/failover-asks-once-for-a-parcel.md), so puts that never committed stay open. | Not fixed, and the checker was not eased. Nothing is lost. |
+
+We saw the last four up to half an hour late, because we watched the count of batches and not their verdicts. No fresh seed or recorded check has run on the two fixes.
+One seed in 330 failed, so the rate has hardly fallen, and more seeds would find more.
 
 ## The first seeds
 
