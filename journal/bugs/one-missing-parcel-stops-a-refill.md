@@ -22,3 +22,5 @@ The seed passes, but its timing moves. It also passes if the fix is applied only
 **What is left.** A keeper votes before it has its parcels back, so a site that is lost in that time can still take the only copy. `mend` waits at a missing parcel while any keeper is silent. Two keepers in doubt still ask each other every 50 ms or so, until the marks pass the put.
 
 **Test.** `test_a_parcel_that_no_keeper_has_does_not_hold_up_the_others`, in tests/simulation/test_stuck_refills.py.
+
+**An independent reading** found no wrong denial or loss in the fix. It noted, without reproducing it, that `mend` and `refill` can both store a parcel, so the shelf may refuse new ones until it is tidied. A keeper still votes before it has its parcels, which is a known issue.
