@@ -8,7 +8,7 @@ So whatever an older release would misread must wait for `State.level`: a new ca
 field of `State`, a new file format or a migration that removes anything. journal/rolling-upgrades.md has the details.
 """
 
-LEVEL = 1
-"""This release's. 0.7.0 has the first."""
+LEVEL = 2
+"""This release's. 0.7.0 has the first, and 0.7.1 the second."""
 SPOKEN = tuple(range(LEVEL, max(LEVEL - 2, 0), -1))
 """The newest first."""
