@@ -1,5 +1,6 @@
 """`init --hosts`: what it writes, what it keeps, and what it refuses. tests/packaging starts a deployment from it."""
 
+import hashlib
 import json
 import os
 import re
@@ -11,6 +12,7 @@ from datetime import UTC, datetime, timedelta
 import pytest
 import yaml
 from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
 
 from siteswitch import config
 from siteswitch.config.fingerprint import local_settings, shared_settings
@@ -100,7 +102,7 @@ def test_running_it_again_changes_only_what_the_edit_asks_for(hosts, out):
     edit(hosts, "machines.west-c", "machines.west-d")
     write(hosts, out)
     assert changed(first, contents(out)) & {name for name in first if name.startswith("secrets/")} == {
-        "secrets/machine.witness.pem"
+        f"secrets/machine.{name}.{ending}" for name in ("witness", "west-c") for ending in ("pem", "key")
     }
     assert not (out / "machines/west-c").exists()
     assert config.load(out / "siteswitch.toml").find("witness-keeper")[2].address == "[2001:db8::7]:7100"
@@ -133,6 +135,7 @@ def test_the_authority_is_replaced_in_three_runs_and_each_trusts_the_one_before(
         runs.append(run())
         assert trusts(runs[-1][1], runs[-2][0]) and trusts(runs[-2][1], runs[-1][0])
     assert not trusts(runs[-1][1], runs[0][0])
+    assert runs[-1][0].public_key() != runs[0][0].public_key()
     for name in ("ca.key", "ca.pem"):
         (out / "secrets" / name).unlink()
         with pytest.raises(config.ConfigError, match="Put them back"):
@@ -162,6 +165,15 @@ def test_the_authority_is_replaced_in_three_runs_and_each_trusts_the_one_before(
         ("format = 1", "format = 1\ngateway = 3", "`gateway`"),
         ("[places.witness]", "[places.witness]\nkeepers.k.address = 'a:1'", "Put `keeper` in a machine's `runs`"),
         ("py3-none-any.whl", "none.whl", "No such file"),
+        ('any.whl"]', 'any.whl", "./shop"]', "'./shop', which no machine would find"),
+        ('any.whl"]', 'any.whl", "shop @ file:///srv/shop"]', "which no machine would find"),
+        ("packages = [", 'packages = ["siteswitch"] # ', "lacks siteswitch's wheel"),
+        ("web = [8000]", "web = [9000]", "east-app.web` has port 9000, which its gateway uses"),
+        ('"balancer"]', '"balancer"], web = [8080]', "has port 8080, which its balancer uses"),
+        ("web = [8000]", "web = [8000, 8000]", "has port 8000 twice"),
+        ("b.east.example.org", "0.0.0.0", "by which the other machines reach it"),
+        ("b.east.example.org", "10.0.0.256", "neither a name nor an IP address"),
+        ("b.east.example.org", "10.0.5", "neither a name nor an IP address"),
     ],
 )
 def test_a_mistake_is_named_and_nothing_is_written(hosts, out, old, new, named):
@@ -207,3 +219,75 @@ def test_haproxy_and_prometheus_accept_their_settings(hosts, out, machine, serve
     loaded = config.load(out / "siteswitch.toml")
     assert nodes == {loaded.find(name)[2].http for name in loaded.node_names()}
     assert {at.partition(":")[0] for at in guards} == {"app.east.example.org", "app.west.example.org"}
+
+
+def authority_of_another_tool(out, days=3650, *, may_sign=True):
+    """Its identifier is a shortened SHA-256, as in RFC 7093."""
+    key, now = serialization.load_pem_private_key(pem := certificates.new_key(), None), datetime.now(UTC)
+    name = x509.Name.from_rfc4514_string("CN=second")
+    builder = x509.CertificateBuilder(name, name, key.public_key(), 1, now - timedelta(9), now + timedelta(days))
+    builder = builder.add_extension(x509.BasicConstraints(may_sign, None), critical=True)
+    builder = builder.add_extension(x509.KeyUsage(*[False] * 5, True, *[False] * 3), critical=True)
+    builder = builder.add_extension(x509.SubjectKeyIdentifier(hashlib.sha256(pem).digest()[:20]), critical=False)
+    with (out / "secrets/ca.pem").open("ab") as bundle:
+        bundle.write(builder.sign(key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM))
+    (out / "secrets/ca.key").write_bytes(pem)
+
+
+def test_an_authority_of_another_tool_signs_certificates_that_verify(hosts, out):
+    write(hosts, out)
+    authority_of_another_tool(out)
+    write(hosts, out)
+    verify = ["openssl", "verify", "-x509_strict", "-CAfile", "ca.pem", "node.pem"]
+    subprocess.run(verify, cwd=out / "machines/witness/secrets", check=True)
+
+
+@pytest.mark.parametrize("flaw", [{"days": -1}, {"may_sign": False}], ids=["expired", "no authority"])
+def test_an_authority_that_no_node_would_accept_is_refused(hosts, out, flaw):
+    write(hosts, out)
+    authority_of_another_tool(out, **flaw)
+    before = contents(out)
+    with pytest.raises(config.ConfigError, match="No node would accept"):
+        write(hosts, out)
+    assert contents(out) == before
+
+
+def test_a_token_that_returns_to_the_inventory_gets_a_new_secret(hosts, out):
+    write(hosts, out)
+    first = (out / "secrets/tokens.dashboard.secret").read_text()
+    for old, new in (("dashboard =", "board ="), ("board =", "dashboard =")):
+        edit(hosts, old, new)
+        write(hosts, out)
+    assert (out / "secrets/tokens.dashboard.secret").read_text() != first
+
+
+def test_a_certificate_names_the_address_that_the_application_calls(hosts, out):
+    edit(hosts, "web = [8000]", 'web = [8000], local = "172.17.0.1"')
+    write(hosts, out)
+    verify = ["openssl", "verify", "-verify_ip", "172.17.0.1", "-CAfile", "ca.pem", "node.pem"]
+    subprocess.run(verify, cwd=out / "machines/east-app/secrets", check=True)
+
+
+def test_a_wheel_is_copied_with_its_extras(hosts, out):
+    edit(hosts, 'any.whl"]', 'any.whl[django]", "shop >= 2"]')
+    write(hosts, out)
+    [wheel] = (out / "machines/witness/packages").glob("*.whl")
+    assert wheel.with_name("requirements.txt").read_text() == f"./{wheel.name}[django]\nshop >= 2\n"
+
+
+def test_a_gateway_apart_from_the_application_is_refused_beside_a_balancer(hosts, out):
+    edit(hosts, 'runs = ["gateway"], ', "")
+    edit(hosts, '"balancer"]', '"balancer", "gateway"]')
+    with pytest.raises(config.ConfigError, match="each application's own gateway"):
+        write(hosts, out)
+
+
+@pytest.mark.parametrize("local", ["", ', local = "0.0.0.0"', ', local = "::"'])
+def test_each_guard_is_scraped_at_its_machine(hosts, out, local):
+    edit(hosts, 'runs = ["gateway"]', f'runs = ["guard"]{local}')
+    edit(hosts, "# clients", "clients")
+    write(hosts, out)
+    _, guards = yaml.safe_load((out / "prometheus/prometheus.yml").read_text())["scrape_configs"]
+    assert guards["static_configs"][0]["targets"] == ["app.east.example.org:7501"]
+    unit = (out / "machines/east-app/systemd/siteswitch-guard@.service").read_text()
+    assert "--http app.east.example.org:7501" in unit

@@ -11,8 +11,10 @@ import shlex
 import shutil
 import subprocess
 import sys
+import urllib.error
 import urllib.request
 from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 import tomli_w
@@ -52,6 +54,15 @@ def install(folder, root):
     return subprocess.run([folder / "install", root], env=environment, capture_output=True, text=True)
 
 
+def fetch(url, body=None, headers=None, method="GET"):
+    request = urllib.request.Request(url, body, headers or {}, method=method)
+    try:
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=60) as answer:
+            return answer.status, answer.read()
+    except urllib.error.HTTPError as error:
+        return error.code, error.read()
+
+
 def enabled(root):
     return {link.name for link in root.glob("etc/systemd/system/*.wants/*")}
 
@@ -62,7 +73,9 @@ def start(stack, root, log):
             line = re.search(r"ExecStart=(.*)", (root / f"etc/systemd/system/{found[1]}.service").read_text())[1]
             line = line.replace("%i", found[2]).replace("${STATE_DIRECTORY}", f"/var/lib/siteswitch/{found[2]}")
             command = [f"{root}{word}" if word.startswith("/") else word for word in shlex.split(line)]
-            process = stack.enter_context(subprocess.Popen(command, stdout=log, stderr=log))
+            # Its interpreter too is named as the booted machine would see it.
+            [interpreter] = re.findall(r'(?<=[!\s"])/opt/[^\s"]*/python[\d.]*', Path(command[0]).read_text())
+            process = stack.enter_context(subprocess.Popen([f"{root}{interpreter}", *command], stdout=log, stderr=log))
             stack.callback(process.kill)
 
 
@@ -81,11 +94,7 @@ def test_it_installs_serves_and_switches(wheel, make_lab, run, tmp_path):
 
     def call(site, method, body=None):
         headers = {"Authorization": f"Bearer {(out / 'secrets/clients.shop').read_text().strip()}"}
-        request = urllib.request.Request(
-            f"http://{hosts[f'{site}-app']}:7500/v1/media/cat", body, headers, method=method
-        )
-        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=60) as answer:
-            return answer.status, answer.read()
+        return fetch(f"http://{hosts[f'{site}-app']}:7500/v1/media/cat", body, headers, method)
 
     init()
     with ExitStack() as stack, (tmp_path / "machines.log").open("w") as log:
@@ -103,6 +112,22 @@ def test_it_installs_serves_and_switches(wheel, make_lab, run, tmp_path):
         assert code == 0, switch
         assert call("west", "GET") == (200, b"first")
         assert call("west", "PUT", b"second")[0] == 200
+
+        assert b"siteswitch_guard_requests_total" in fetch(f"http://{hosts['west-app']}:7501/metrics")[1]
+
+        leaked = {
+            path: path.read_text() for path in (out / "secrets/clients.shop", out / "secrets/tokens.oncall.secret")
+        }
+        for path in leaked:
+            path.unlink()
+        init()
+        for name in RUNS:
+            assert install(out / "machines" / name, roots / name).returncode == 0
+        wait_for(lab.folder, "the new tokens", lambda: order("check")[0] == 0 and call("west", "GET")[0] == 200)
+        for path, token in leaked.items():
+            path.write_text(token)
+        assert call("west", "GET")[0] == 401
+        assert "no such token" in order("status")[1]["reason"]
 
         secret = roots / "west-app/etc/siteswitch/secrets/clients.shop"
         group = re.search(r"siteswitch:x:(\d+)", (roots / "west-app/etc/group").read_text())[1]

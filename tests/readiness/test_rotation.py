@@ -69,17 +69,18 @@ def test_a_new_authority_fails_no_request_and_the_old_one_is_then_refused(lab, o
     assert "Refused the peer" not in lab.log("east-keeper-0").read_text()  # That would be after a handshake.
 
 
+def accepts(controller, tls, token):
+    try:
+        return bool(http.call(f"https://{controller.at('http')}/api/session", token=token, tls=tls))
+    except OSError as error:
+        assert "401" in str(error)
+        return False
+
+
 def test_sighup_replaces_the_tokens_unless_the_file_is_broken_and_ends_no_process(lab, operator_of):
     operator, [controller] = operator_of(lab), lab.nodes("east", "controller")
     path, tls = configs.path_of(lab.folder, controller.name), ssl.create_default_context(cafile=lab.folder.ca_file)
     pids = {node.name: lab.pid(node.name) for node in lab.nodes("east") if node.role in ("keeper", "controller", "web")}
-
-    def accepts(token):
-        try:
-            return bool(http.call(f"https://{controller.at('http')}/api/session", token=token, tls=tls))
-        except OSError as error:
-            assert "401" in str(error)
-            return False
 
     def reload(text):
         path.write_text(text)
@@ -89,12 +90,27 @@ def test_sighup_replaces_the_tokens_unless_the_file_is_broken_and_ends_no_proces
     table = tomllib.loads(path.read_text())
     del table["tokens"]["viewer"]
     table["tokens"]["ann"] = {"role": "viewer", "secret": "a new secret"}
-    assert not accepts("a new secret")
+    assert not accepts(controller, tls, "a new secret")
     reload(tomli_w.dumps(table))
-    operator.until(lambda: accepts("a new secret"))
-    assert not accepts(lab.folder.secret("viewer"))
+    operator.until(lambda: accepts(controller, tls, "a new secret"))
+    assert not accepts(controller, tls, lab.folder.secret("viewer"))
     assert "The file has changed" not in operator.check()
     reload("not TOML")
     operator.until(lambda: "the tokens stay as they were" in lab.log(controller.name).read_text())
-    assert accepts("a new secret")
+    assert accepts(controller, tls, "a new secret")
     assert pids == {name: lab.pid(name) for name in pids}
+
+
+def test_a_token_follows_its_file_and_check_fails_while_it_cannot(lab, operator_of, tmp_path):
+    operator, [controller], secret = operator_of(lab), lab.nodes("east", "controller"), tmp_path / "ann"
+    path, tls = configs.path_of(lab.folder, controller.name), ssl.create_default_context(cafile=lab.folder.ca_file)
+    table = tomllib.loads(path.read_text())
+    table["tokens"]["ann"] = {"role": "viewer", "secret": f"file:{secret}"}
+    secret.write_text("first")
+    path.write_text(tomli_w.dumps(table))
+    operator.until(lambda: accepts(controller, tls, "first"))
+    secret.write_text("")
+    operator.until(lambda: "`tokens.ann` is empty" in operator.check())
+    secret.write_text("second")
+    operator.until(lambda: accepts(controller, tls, "second"))
+    assert not accepts(controller, tls, "first")

@@ -15,7 +15,7 @@ from aiohttp.typedefs import Handler
 from siteswitch.config import Config
 from siteswitch.controller.desk import Desk
 from siteswitch.network.https import Stranger, Tokens
-from siteswitch.network.rotation import ON_HANGUP
+from siteswitch.network.rotation import TOKENS
 from siteswitch.protocol.keys import MAX_NAME_BYTES, Key
 from siteswitch.protocol.transactions import MAX_ROW_NAME_BYTES, is_row
 from siteswitch.protocol.versions import Version, parse
@@ -95,8 +95,8 @@ class Gate:
         self._config = config
         self._desk = desk
         self._tokens = Tokens("tokens", {who: token.secret for who, token in config.tokens.items()})
-        ON_HANGUP[:] = [take for take in ON_HANGUP if not isinstance(getattr(take, "__self__", None), Gate)]
-        ON_HANGUP.append(self._take_tokens)  # A controller gets a new gate whenever a seat changes hands.
+        TOKENS.takers[:] = [take for take in TOKENS.takers if not isinstance(getattr(take, "__self__", None), Gate)]
+        TOKENS.takers.append(self._take_tokens)  # A controller gets a new gate whenever a seat changes hands.
 
     def _take_tokens(self, edited: Config) -> None:
         tokens = dict(edited.tokens)

@@ -63,12 +63,13 @@ def serve(session: Session, name: str, data_dir: Path) -> None:
 @click.option("--site", required=True, shell_complete=complete_site, help="The site that this process runs in.")
 @click.option("--listen", required=True, metavar="HOST:PORT", help="Where to serve.")
 @click.option("--plain", is_flag=True, help="Serve without TLS. Only on a loopback address.")
+@click.option("--http", metavar="HOST:PORT", help="Where else to serve /readable, /writable and /metrics, with no TLS.")
 @with_session
-def guard(session: Session, site: str, listen: str, plain: bool) -> None:
+def guard(session: Session, site: str, listen: str, plain: bool, http: str | None) -> None:
     """Serve the guard over HTTP, for applications in any language."""
     from siteswitch.frontends.http.service import serve
 
-    serve(session.config, session.site("--site", site), listen, plain=plain)
+    serve(session.config, session.site("--site", site), listen, plain=plain, probes=http)
 
 
 @click.command(epilog=examples("gateway --site east --sql 127.0.0.1:6432 --s3 127.0.0.1:9000 --http 127.0.0.1:7600"))

@@ -42,6 +42,10 @@ class Secret:
         return self._name if self._scheme == "env" else None
 
     @property
+    def file(self) -> Path | None:
+        return self._folder / self._name if self._scheme == "file" else None
+
+    @property
     def lack(self) -> str:
         """Where it should be, if this process does not have it there. It is not read."""
         is_unset = self._scheme == "env" and self._name not in os.environ

@@ -1,20 +1,28 @@
 """The deployment's private authority, and each machine's certificate."""
 
+import contextlib
 import ipaddress
+import ssl
+from collections.abc import Sequence
 from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import NamedTuple
 
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
-from siteswitch.config import ConfigError
+from siteswitch.config import ConfigError, Tls
+from siteswitch.network.frames import tls_context
 
 Key = ec.EllipticCurvePrivateKey
 _AUTHORITY_LIFE, _LIFE = timedelta(days=3650), timedelta(days=365)
 _RENEWAL = timedelta(days=90)
 """Longer than the 30 days at which `check` warns, so that a run after that warning always ends it."""
 _SKEW = timedelta(days=1)
+_CALLING_AND_CALLED = ssl.Purpose.SERVER_AUTH, ssl.Purpose.CLIENT_AUTH
 _USES = ("digital_signature", "content_commitment", "key_encipherment", "data_encipherment", "key_agreement")
 
 
@@ -36,39 +44,72 @@ def new_authority(key_pem: bytes) -> bytes:
     return _signed(builder, key)
 
 
+class Identity(NamedTuple):
+    certificate: bytes
+    key: bytes
+
+
 class Authority:
     def __init__(self, bundle: bytes, key_pem: bytes) -> None:
         """While an authority is being replaced, the bundle has two. The one that the key fits signs."""
-        self._key = _key(key_pem)
+        self._bundle, self._key = bundle, _key(key_pem)
         fitting = [one for one in x509.load_pem_x509_certificates(bundle) if one.public_key() == self._key.public_key()]
         if not fitting:
             raise ConfigError("`ca.key` fits no certificate in `ca.pem`. Append its certificate to that file.")
         self._certificate = fitting[-1]
 
-    def certify(self, host: str, key_pem: bytes, earlier: bytes | None) -> bytes:
-        key, names = _key(key_pem), x509.SubjectAlternativeName([x509.DNSName("siteswitch"), _general_name(host)])
-        if earlier and self._still_serves(x509.load_pem_x509_certificate(earlier), key, names):
+    def certify(self, hosts: Sequence[str], earlier: Identity | None) -> Identity:
+        """A new certificate always has a new key, so that replacing the authority shuts a stolen key out."""
+        names = x509.SubjectAlternativeName([x509.DNSName("siteswitch"), *map(_general_name, dict.fromkeys(hosts))])
+        if earlier and self._still_serves(earlier, names):
             return earlier
-        identifier = x509.AuthorityKeyIdentifier.from_issuer_public_key(self._key.public_key())
         builder = (
-            _begin("siteswitch", key, _LIFE)
+            _begin("siteswitch", _key(key := new_key()), _LIFE)
             .issuer_name(self._certificate.subject)
             .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
-            .add_extension(identifier, critical=False)
+            .add_extension(self._identifier(), critical=False)
             .add_extension(names, critical=False)
         )
-        return _signed(builder, self._key)
+        try:
+            self._greet(identity := Identity(_signed(builder, self._key), key))
+        except ssl.SSLError as error:
+            raise ConfigError(f"No node would accept a certificate that `ca.key` signs: {error.strerror}") from error
+        return identity
 
-    def _still_serves(self, certificate: x509.Certificate, key: Key, names: x509.SubjectAlternativeName) -> bool:
+    def _identifier(self) -> x509.AuthorityKeyIdentifier:
+        """Tools derive an authority's identifier from its key in different ways, so its own is copied."""
+        try:
+            own = self._certificate.extensions.get_extension_for_class(x509.SubjectKeyIdentifier).value
+        except x509.ExtensionNotFound:
+            return x509.AuthorityKeyIdentifier.from_issuer_public_key(self._key.public_key())
+        return x509.AuthorityKeyIdentifier.from_issuer_subject_key_identifier(own)
+
+    def _still_serves(self, identity: Identity, names: x509.SubjectAlternativeName) -> bool:
+        certificate = x509.load_pem_x509_certificate(identity.certificate)
         try:
             certificate.verify_directly_issued_by(self._certificate)
-        except (InvalidSignature, ValueError):
+            self._greet(identity)
+        except (InvalidSignature, ValueError, ssl.SSLError, ConfigError):
             return False
         return (
-            certificate.public_key() == key.public_key()
-            and certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value == names
+            certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value == names
             and certificate.not_valid_after_utc - datetime.now(UTC) > _RENEWAL
         )
+
+    def _greet(self, identity: Identity) -> None:
+        """The handshake of two nodes that have these files, in memory."""
+        with TemporaryDirectory() as folder:
+            paths = [Path(folder, name) for name in ("ca.pem", "node.pem", "node.key")]
+            for path, data in zip(paths, (self._bundle, *identity), strict=True):
+                path.write_bytes(data)
+            calling, called = (tls_context(Tls(*paths), purpose) for purpose in _CALLING_AND_CALLED)
+        there, back = ssl.MemoryBIO(), ssl.MemoryBIO()
+        ends = calling.wrap_bio(back, there, server_hostname="siteswitch"), called.wrap_bio(there, back, True)
+        for end in ends:
+            with contextlib.suppress(ssl.SSLWantReadError):
+                end.do_handshake()
+        for end in ends:
+            end.do_handshake()
 
 
 def _key(pem: bytes) -> Key:

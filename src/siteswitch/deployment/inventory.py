@@ -1,5 +1,6 @@
 """The inventory: a configuration that lists machines in place of nodes, and leaves out what can be made up."""
 
+import ipaddress
 import re
 from collections import Counter
 from collections.abc import Iterator
@@ -17,20 +18,44 @@ Program = Literal["keeper", "scribe", "auditor", "controller", "relay", "guard",
 Host = Annotated[
     str,
     Meta(
-        pattern=r"^([A-Za-z0-9-]{1,63}(\.[A-Za-z0-9-]{1,63})*|[0-9A-Fa-f:]*:[0-9A-Fa-f]*:[0-9A-Fa-f]+)\Z",
-        description="a host's name or IP address, with no port",
+        pattern=r"^([A-Za-z0-9-]{1,63}(\.[A-Za-z0-9-]{1,63})*|[0-9A-Fa-f:]*:[0-9A-Fa-f]*:[0-9A-Fa-f]+|::)\Z",
+        description="a host's name or IP address, with no port, `_` or final dot",
     ),
 ]
 ROLES: tuple[Role, ...] = get_args(Role)
 _PORTS: dict[Role, int] = {"keeper": 7100, "scribe": 7200, "auditor": 7300, "controller": 7400, "relay": 7700}
 """Each serves HTTP on the next port."""
-GUARD_PORT, GATEWAY_HEALTH_PORT = 7500, 7600
+GUARD_HEALTH_PORT, GATEWAY_HEALTH_PORT = 7501, 7600
+_ALL_PORTS: dict[str, tuple[int, ...]] = {
+    **{role: (port, port + 1) for role, port in _PORTS.items()},
+    "guard": (7500, GUARD_HEALTH_PORT),
+    "gateway": (6432, 6433, 9000, GATEWAY_HEALTH_PORT),
+    "balancer": (8080,),
+}
+LOCAL_PACKAGE = re.compile(r"(?!.*://)(?P<file>.+\.(whl|tar\.gz))(?P<extras>\[[\w ,.-]+\])?")
+_REMOTE_PACKAGE = re.compile(r"(?!.*\bfile:).+://.+|[A-Za-z0-9][\w.-]*(\[[\w ,.-]+\])? *([<>=!~;].*)?")
+"""A URL, or a name in an index."""
 _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_-]{0,62}")
 """These become the names of files, units and HAProxy's servers."""
 
 
 def address(host: str, port: int) -> str:
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def is_loopback(host: str) -> bool:
+    return host in ("localhost", "::1") or host.startswith("127.")
+
+
+def _is_every_address(host: str) -> bool:
+    return host in ("0.0.0.0", "::")
+
+
+def _is_mistyped_address(host: str) -> bool:
+    try:
+        return not ipaddress.ip_address(host)
+    except ValueError:
+        return ":" in host or host.rpartition(".")[2].isdecimal()
 
 
 class Machine(Struct, frozen=True, forbid_unknown_fields=True):
@@ -42,6 +67,10 @@ class Machine(Struct, frozen=True, forbid_unknown_fields=True):
     """The cell that those processes belong to. They are its next members, in the inventory's order."""
     local: Host = "127.0.0.1"
     """Where the application finds the guard or the gateway."""
+
+    def names(self) -> list[str]:
+        """Those by which it is called over TLS."""
+        return [self.host] if is_loopback(self.local) or _is_every_address(self.local) else [self.host, self.local]
 
     def nodes(self, name: str) -> Iterator[tuple[Role, str, Table]]:
         """A node is named after its machine, so that no edit of another machine can change its identity."""
@@ -90,7 +119,8 @@ def read(path: Path) -> Inventory:
     settings = {key: value for key, value in table.items() if key == "places" or key not in _Own.__struct_fields__}
     machines = {name: place.machines for name, place in own.places.items()}
     inventory = Inventory(path, machines, own.packages, own.tokens, own.clients, own.stores_ca, settings)
-    refuse(path, [*_made_up_keys(table), *_bad_names(inventory), *_contradictions(inventory)])
+    checks = _bad_names, _bad_addresses, _bad_packages, _contradictions
+    refuse(path, [*_made_up_keys(table), *(mistake for check in checks for mistake in check(inventory))])
     for place in settings["places"].values():
         del place["machines"]
         place["keepers"] = {}
@@ -130,6 +160,31 @@ def _bad_names(inventory: Inventory) -> Iterator[str]:
                 yield f"{uses} machines have the {what} `{name}`. List each machine once, with all that it runs."
     if "operator" not in inventory.tokens.values():
         yield '`tokens` has no operator. Add one, such as oncall = "operator".'
+
+
+def _bad_addresses(inventory: Inventory) -> Iterator[str]:
+    for place, name, machine in inventory.each():
+        key = f"places.{place}.machines.{name}"
+        for part, host in {"host": machine.host, "local": machine.local}.items():
+            if _is_mistyped_address(host):
+                yield f"`{key}.{part}` is {host}, which is neither a name nor an IP address."
+        if machine.host.lower() == "localhost" or _is_every_address(machine.host):
+            yield f"`{key}.host` is {machine.host}. Give the name or address by which the other machines reach it."
+        users = {port: program for program in machine.runs for port in _ALL_PORTS[program]}
+        for port, uses in Counter(machine.web).items():
+            if port in users:
+                yield f"`{key}.web` has port {port}, which its {users[port]} uses. Give the application another."
+            elif uses > 1:
+                yield f"`{key}.web` has port {port} twice. Give each process its own."
+
+
+def _bad_packages(inventory: Inventory) -> Iterator[str]:
+    for package in inventory.packages:
+        if not (LOCAL_PACKAGE.fullmatch(package) or _REMOTE_PACKAGE.fullmatch(package)):
+            yield f"`packages` has {package!r}, which no machine would find. Name its wheel, from `pip wheel`."
+    # A bare name would install whatever an index has under it.
+    if not any("://" in one or re.search(r"siteswitch-[^/]*\.(whl|tar\.gz)", one) for one in inventory.packages):
+        yield "`packages` lacks siteswitch's wheel. Make it in a clone, with `pip wheel --no-deps .`."
 
 
 def _contradictions(inventory: Inventory) -> Iterator[str]:

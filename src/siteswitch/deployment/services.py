@@ -8,9 +8,17 @@ from itertools import groupby
 from pathlib import Path
 
 from siteswitch.config import Config, ConfigError
-from siteswitch.deployment.inventory import GATEWAY_HEALTH_PORT, GUARD_PORT, Inventory, Machine, address
+from siteswitch.deployment.inventory import (
+    GATEWAY_HEALTH_PORT,
+    GUARD_HEALTH_PORT,
+    Inventory,
+    Machine,
+    address,
+    is_loopback,
+)
 
 FILES = Path(__file__).with_name("files")
+_HEALTH_PORTS = {"guard": GUARD_HEALTH_PORT, "gateway": GATEWAY_HEALTH_PORT}
 _SERVER = re.compile(r"    server (east|west)-\S+ \S+(.*\n)")
 
 
@@ -30,22 +38,18 @@ def units(inventory: Inventory, name: str, place: str, machine: Machine) -> list
 def unit_files(config: Config, machine: Machine) -> dict[str, str]:
     texts = {path.name: path.read_text(encoding="utf-8") for path in (FILES / "systemd").iterdir()}
     gateway = texts["siteswitch-gateway@.service"]
-    gateway = gateway.replace(f"0.0.0.0:{GATEWAY_HEALTH_PORT}", address(machine.host, GATEWAY_HEALTH_PORT))
     if not config.gateway.secret_key:
         gateway = re.sub(r" --s3 \S+", "", gateway)
     elif not config.adopt.tables:
         gateway = re.sub(r" --(sql|migrations) \S+", "", gateway)
     texts["siteswitch-gateway@.service"] = gateway
-    if not _is_loopback(machine.local):
+    if not is_loopback(machine.local):
         texts["siteswitch-guard@.service"] = texts["siteswitch-guard@.service"].replace(" --plain", "")
+    hosts = {"127.0.0.1": machine.local, "0.0.0.0": machine.host}
     return {
-        name: re.sub(r"127\.0\.0\.1:(\d+)", lambda found: address(machine.local, int(found[1])), text)
+        name: re.sub(r"(127\.0\.0\.1|0\.0\.0\.0):(\d+)", lambda found: address(hosts[found[1]], int(found[2])), text)
         for name, text in texts.items()
     }
-
-
-def _is_loopback(host: str) -> bool:
-    return host in ("localhost", "::1") or host.startswith("127.")
 
 
 def balancer(inventory: Inventory, site: str) -> str:
@@ -83,6 +87,11 @@ def _balancers_file(inventory: Inventory, serving: list[Machine]) -> str:
             f"{inventory.path}: one balancer cannot serve these machines. Of those with `web` ports, either all run a "
             "gateway or none does, and either all have a `cell` or none has."
         )
+    if "haproxy-gateway.cfg" not in names and any("gateway" in one.runs for _, _, one in inventory.each()):
+        raise ConfigError(
+            f"{inventory.path}: the balancer asks each application's own gateway which site writes. Put `gateway` in "
+            "the `runs` of each machine that has `web` ports."
+        )
     return names.pop()
 
 
@@ -113,9 +122,7 @@ def prometheus(inventory: Inventory) -> dict[str, str]:
     guards: dict[str, list[str]] = {place: [] for place in inventory.machines}
     for place, name, machine in inventory.each():
         nodes[place] += [at["http"] for _, _, at in machine.nodes(name)]
-        if "guard" in machine.runs and not _is_loopback(machine.local):
-            nodes[place].append(address(machine.local, GUARD_PORT))
-        ports = [GATEWAY_HEALTH_PORT] if "gateway" in machine.runs else [] if "guard" in machine.runs else machine.web
+        ports = [port for front, port in _HEALTH_PORTS.items() if front in machine.runs] or machine.web
         guards[place] += [address(machine.host, port) for port in ports]
     jobs = iter((nodes, guards))
 

@@ -50,7 +50,7 @@ def settle(inventory: Inventory, make_up: Callable[[str], str]) -> Settings:
     config = from_table(inventory.path, table)
     has_gateway = any("gateway" in machine.runs for _, _, machine in inventory.each())
     if has_gateway and any(kind.body == "blobs" for kind in config.kinds.values()):
-        for part in {"access_key", "secret_key"} - table.setdefault("gateway", {}).keys():
+        for part in sorted({"access_key", "secret_key"} - table.setdefault("gateway", {}).keys()):
             table["gateway"][part] = make_up(f"gateway.{part}")
         config = from_table(inventory.path, table)
     files, mistakes = {}, list(exposures(config))

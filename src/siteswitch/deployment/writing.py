@@ -1,6 +1,7 @@
 """Writes a deployment's folder. Its secrets/ lasts, and all else is made again from that and the inventory."""
 
 import os
+import re
 import secrets
 import shutil
 from collections.abc import Callable
@@ -11,7 +12,7 @@ import tomli_w
 
 from siteswitch.config import ConfigError, authority
 from siteswitch.deployment import certificates, services
-from siteswitch.deployment.inventory import Inventory, read
+from siteswitch.deployment.inventory import LOCAL_PACKAGE, Inventory, read
 from siteswitch.deployment.settings import Settings, settle
 
 Files = dict[str, bytes]
@@ -25,9 +26,16 @@ class _Vault:
     def __init__(self, folder: Path) -> None:
         self._folder = folder
         self.new: Files = {}
+        self._used: set[Path] = set()
+
+    def drop_unused(self) -> None:
+        """A token or a machine that left the inventory does not get its old secret back with its name."""
+        for path in {*self._folder.iterdir()} - self._used:
+            if re.fullmatch(r"tokens\.[^.]+\.secret|clients\.[^.]+|machine\.[^.]+\.(key|pem)", path.name):
+                path.unlink()
 
     def get(self, name: str) -> bytes | None:
-        path = self._folder / name
+        self._used.add(path := self._folder / name)
         return self.new.get(name) or (path.read_bytes() if path.exists() else None)
 
     def keep(self, name: str, make: Callable[[], bytes]) -> bytes:
@@ -53,6 +61,7 @@ def write(hosts: Path, out: Path) -> list[str]:
         vault.token("deployment")
         files = _files(inventory, settle(inventory, vault.token), vault, out)
         _store(out, {f"secrets/{name}": data for name, data in vault.new.items()})
+        vault.drop_unused()
         for folder in (out / name for name in _REMADE if (out / name).exists()):
             shutil.rmtree(folder)
         _store(out, files)
@@ -95,10 +104,11 @@ def _certify(inventory: Inventory, vault: _Vault) -> tuple[bytes, dict[str, File
     for _, name, machine in inventory.each():
         if not machine.web and set(machine.runs) <= {"balancer"}:  # A certificate would make it a node.
             continue
-        key, earlier = vault.keep(f"machine.{name}.key", certificates.new_key), vault.get(f"machine.{name}.pem")
-        if (certificate := signer.certify(machine.host, key, earlier)) != earlier:
-            vault.new[f"machine.{name}.pem"] = certificate
-        identities[name] = {"node.pem": certificate, "node.key": key}
+        pem, key = (vault.get(f"machine.{name}.{ending}") for ending in ("pem", "key"))
+        earlier = certificates.Identity(pem, key) if pem and key else None
+        if (identity := signer.certify(machine.names(), earlier)) != earlier:
+            vault.new |= {f"machine.{name}.pem": identity.certificate, f"machine.{name}.key": identity.key}
+        identities[name] = {"node.pem": identity.certificate, "node.key": identity.key}
     return trusted, identities
 
 
@@ -106,11 +116,11 @@ def _packages(inventory: Inventory) -> Files:
     """Machines get the versions of the libraries that this very command runs on."""
     files, lines = {}, []
     for package in inventory.packages:
-        if "://" in package or not package.endswith((".whl", ".tar.gz")):
-            lines.append(package)
+        if local := LOCAL_PACKAGE.fullmatch(package):
+            files[name := Path(local["file"]).name] = (inventory.path.parent / local["file"]).read_bytes()
+            lines.append(f"./{name}{local['extras'] or ''}")
         else:
-            files[Path(package).name] = (inventory.path.parent / package).read_bytes()
-            lines.append(f"./{Path(package).name}")
+            lines.append(package)
     pins = {f"{one.name}=={one.version}" for one in distributions() if one.name != "siteswitch"}
     lists = {"requirements.txt": lines, "constraints.txt": sorted(pins)}
     return files | {name: "".join(f"{line}\n" for line in listed).encode() for name, listed in lists.items()}

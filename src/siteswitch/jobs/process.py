@@ -18,7 +18,7 @@ from siteswitch.config import Config, ConfigError
 from siteswitch.config.secrets import environment_without
 from siteswitch.jobs import warden
 from siteswitch.jobs.runner import Runner
-from siteswitch.network.rotation import reload_on_hangup
+from siteswitch.network.rotation import TOKENS
 from siteswitch.runtime import clock
 from siteswitch.site.wiring import open_site
 
@@ -70,7 +70,7 @@ async def _run(config: Config, site_name: str, command: list[str], grace_s: floa
     stopped = asyncio.Event()
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, stopped.set)
-    reload_on_hangup(config)
+    TOKENS.follow(config)
     async with open_site(config, site_name) as site:
         name = f"{Path(command[0]).name} on {socket.gethostname()}:{os.getpid()}"
         env = environment_without(config.tokens, config.token, config.hooks)  # A job's guard needs the others.

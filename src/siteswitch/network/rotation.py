@@ -1,8 +1,7 @@
 """Certificates and tokens that change while a process runs.
 
 Each new connection uses the files of `tls` as they are then, so an application's guard needs no signal. Open
-connections go on until an authority is taken out, since a stolen key is shut out only by that. Tokens are read again at
-SIGHUP, since a half-edited configuration must not lock anybody out.
+connections go on until an authority is taken out, since a stolen key is shut out only by that.
 """
 
 import asyncio
@@ -12,30 +11,68 @@ import re
 import signal
 import ssl
 from collections.abc import Callable
+from pathlib import Path
 from weakref import WeakSet
 
 from siteswitch.config import Config, ConfigError, Tls, load
+from siteswitch.config.secrets import secrets_in
 
 log = logging.getLogger(__name__)
 
 RETIRE_S = 10.0
 """A connection that must end gets this long to finish its calls."""
+_LOOK_S = 1.0
 
-ON_HANGUP: list[Callable[[Config], None]] = []
-"""Each is given the file as it is now, and raises `ConfigError` to keep what it had."""
+_Stamp = tuple[int, int, int, int] | None
 
 
-def reload_on_hangup(config: Config) -> None:
-    def reload() -> None:
+def _stamp(path: Path) -> _Stamp:
+    with contextlib.suppress(OSError):
+        return (found := path.stat()).st_ino, found.st_mtime_ns, found.st_ctime_ns, found.st_size
+    return None
+
+
+class FollowedTokens:
+    """The secrets by which this process knows its callers. One that has been replaced on disk stops working.
+
+    Files count once two looks in a row find them alike, or at SIGHUP, so that a half-written one locks nobody out.
+    """
+
+    def __init__(self) -> None:
+        self.takers: list[Callable[[Config], None]] = []
+        """Each is given the configuration as it is now, and raises `ConfigError` to keep what it had."""
+        self.misfit = ""
+        """Why the secrets in use are not those in the files."""
+        self._seen: dict[Path, _Stamp] = {}
+        self._taken: dict[Path, _Stamp] = {}
+
+    def follow(self, config: Config) -> None:
+        self._config = config
+        asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, self._take_in)
+        self._look()
+
+    def _look(self) -> None:
+        asyncio.get_running_loop().call_later(_LOOK_S, self._look)
+        if self.takers:
+            config = self._config
+            files = [config.source, *(one.file for one in secrets_in((config.tokens, config.clients, config.gateway)))]
+            earlier, self._seen = self._seen, {path: _stamp(path) for path in files if path}
+            if self._taken != self._seen == earlier:
+                self._taken = self._seen
+                self._take_in()
+
+    def _take_in(self) -> None:
         try:
-            for take_in in ON_HANGUP:
-                take_in(load(config.source) if config.source else config)
+            self._config = load(self._config.source) if self._config.source else self._config
+            for take_in in self.takers:
+                take_in(self._config)
+            self.misfit = ""
         except ConfigError as error:
+            self.misfit = str(error)
             log.error("the tokens stay as they were: %s", error)
-        else:
-            log.info("reloaded on SIGHUP")
 
-    asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, reload)
+
+TOKENS = FollowedTokens()
 
 
 def _authorities(loaded: list[bytes]) -> set[bytes]:
@@ -87,10 +124,8 @@ class Renewed:
             return [path.read_bytes() for path in (self.tls.cert_file, self.tls.ca_file) if path]
         return []
 
-    def _read_stamps(self) -> list[tuple[int, int, int]]:
-        with contextlib.suppress(OSError):
-            return [((found := path.stat()).st_ino, found.st_mtime_ns, found.st_size) for path in self._paths]
-        return []
+    def _read_stamps(self) -> list[_Stamp]:
+        return [_stamp(path) for path in self._paths]
 
 
 _RENEWED = WeakSet[Renewed]()

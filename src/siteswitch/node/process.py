@@ -23,7 +23,7 @@ from siteswitch.journal.mending import Mender
 from siteswitch.network import answerer
 from siteswitch.network.caller import TlsNetwork
 from siteswitch.network.calls import Handler
-from siteswitch.network.rotation import reload_on_hangup
+from siteswitch.network.rotation import TOKENS
 from siteswitch.node.answering import describing, probing
 from siteswitch.node.services import MADE_ANEW, SERVICES, Service, run_until_reseated
 from siteswitch.runtime import metrics
@@ -59,7 +59,7 @@ async def _serve(config: Config, name: str, data_dir: Path) -> None:
     main = asyncio.current_task()
     assert main
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, main.cancel)
-    reload_on_hangup(config)
+    TOKENS.follow(config)
     if role != "keeper":
         return await _serve_in_site(config, name)
     data_dir.mkdir(mode=0o700, parents=True, exist_ok=True)

@@ -11,7 +11,7 @@ from siteswitch.config.exposure import exposures
 from siteswitch.config.fingerprint import Digests, local_settings, nodes_key, shared_settings
 from siteswitch.config.secrets import secrets_in
 from siteswitch.network.calls import Network, Unreachable
-from siteswitch.network.rotation import in_use
+from siteswitch.network.rotation import TOKENS, in_use
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.levels import LEVEL
 from siteswitch.protocol.messages.readiness import Describe, Process
@@ -105,6 +105,8 @@ class Introspection:
             Problem("certificate", f"The earlier one stays in use: {misfit}", fix)
             for misfit in {context.misfit for context in contexts if context.misfit}
         ]
+        if TOKENS.misfit:
+            problems.append(Problem("tokens", f"The earlier ones stay in use: {TOKENS.misfit}", "Mend that file."))
         if self._role == "controller":
             problems += [*programs.of_renderers(config), *programs.of_hooks(config)]
         elif self._role == "auditor" and any(kind.render_at_standby for kind in config.kinds.values()):

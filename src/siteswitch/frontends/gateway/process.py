@@ -27,12 +27,11 @@ from siteswitch.frontends.gateway.s3.operations import Operations
 from siteswitch.frontends.gateway.s3.service import Service
 from siteswitch.frontends.gateway.s3.signatures import Signatures
 from siteswitch.frontends.gateway.workers import Workers
-from siteswitch.frontends.http.problems import Problem
-from siteswitch.frontends.http.server import Front
-from siteswitch.guard import Guard, WrongSite
+from siteswitch.frontends.http.server import Probes
+from siteswitch.guard import Guard
 from siteswitch.network.https import server_tls
 from siteswitch.network.request_log import request_log
-from siteswitch.network.rotation import ON_HANGUP, reload_on_hangup
+from siteswitch.network.rotation import TOKENS
 from siteswitch.site import Site
 from siteswitch.site.wiring import open_site
 
@@ -94,7 +93,7 @@ async def _serve(
     stop = asyncio.Event()
     for number in (signal.SIGINT, signal.SIGTERM):
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
-    reload_on_hangup(config)
+    TOKENS.follow(config)
     is_first = not (workers and workers.number)
     if workers:
         workers.watch(stop)
@@ -103,7 +102,7 @@ async def _serve(
     async with _guarding(config, name) as (site, tables, guard), AsyncExitStack() as stack:
         guard.health.watch()
         if addresses.s3:
-            ON_HANGUP.append((signatures := Signatures(config)).take_in)
+            TOKENS.takers.append((signatures := Signatures(config)).take_in)
             await serve_http(Service(Operations(site, guard), signatures).answer, *listen("S3", addresses.s3))
             guard.health.fronts.add("S3 gateway")
         if addresses.sql:
@@ -147,9 +146,7 @@ def _bind(address: str) -> socket.socket:
         raise ConfigError(f"Cannot listen on {address}: {error}.") from error
 
 
-class _Probes(Front):
-    site_header = "Siteswitch-Site"
-
+class _Probes(Probes):
     def __init__(self, guard: Guard, site: str, workers: Workers | None) -> None:
         super().__init__(guard, site)
         self._workers = workers
@@ -162,9 +159,3 @@ class _Probes(Front):
         if isinstance(self.guard, CacheEmptyingGuard) and request.path != "/metrics":
             await self.guard.expect_no_old_entries()
         return response
-
-    async def route(self, request: web.BaseRequest) -> web.StreamResponse:
-        raise Problem(404, "The gateway serves /readable, /writable and /metrics here.")
-
-    def wrong_site(self, request: web.BaseRequest, error: WrongSite) -> Problem:
-        return Problem(503, str(error))

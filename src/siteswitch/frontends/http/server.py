@@ -10,7 +10,7 @@ import ssl
 import time
 from abc import ABC, abstractmethod
 from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager, nullcontext, suppress
 from typing import Any
 
 import prometheus_client
@@ -27,7 +27,7 @@ from siteswitch.guard import Config, ConfigError, Guard, GuardError, Unavailable
 from siteswitch.guard.counting import counted
 from siteswitch.guard.guard import HELD_BYTES
 from siteswitch.guard.read.held import Form
-from siteswitch.network.rotation import reload_on_hangup
+from siteswitch.network.rotation import TOKENS
 from siteswitch.runtime import clock
 from siteswitch.runtime.retry import repeat
 from siteswitch.runtime.tasks import Tasks
@@ -181,6 +181,18 @@ class Front(ABC):
         return web.Response(text=f"{self.site} is {asked}.\n", headers={"Cache-Control": "no-store"})
 
 
+class Probes(Front):
+    """For an address that serves no data, and so may be open to balancers and Prometheus."""
+
+    site_header = "Siteswitch-Site"
+
+    async def route(self, request: web.BaseRequest) -> web.StreamResponse:
+        raise Problem(404, "Only /readable, /writable and /metrics are served here.")
+
+    def wrong_site(self, request: web.BaseRequest, error: WrongSite) -> Problem:
+        return Problem(503, str(error))
+
+
 def run(
     config: Config,
     site: str,
@@ -189,6 +201,7 @@ def run(
     tls: ssl.SSLContext | None = None,
     *,
     held_bytes: int = HELD_BYTES,
+    probes: str | None = None,
 ) -> None:
     """Serve until SIGINT or SIGTERM, then give the requests in progress a moment to finish."""
 
@@ -196,8 +209,12 @@ def run(
         stop = asyncio.Event()
         for number in (signal.SIGINT, signal.SIGTERM):
             asyncio.get_running_loop().add_signal_handler(number, stop.set)
-        reload_on_hangup(config)
-        async with connect(config, site, held_bytes=held_bytes) as guard, _listen(front(guard, site), address, tls):
+        TOKENS.follow(config)
+        async with (
+            connect(config, site, held_bytes=held_bytes) as guard,
+            _listen(front(guard, site), address, tls),
+            _listen(Probes(guard, site), probes, None) if probes else nullcontext(),
+        ):
             guard.health.watch()
             log.info("listening on %s, at %s", address, site)
             gc.freeze()  # Full collections would otherwise walk every imported module while requests wait.

@@ -32,7 +32,7 @@ from siteswitch.guard import (
 )
 from siteswitch.guard.guard import MAX_CONTENT_BYTES, MAX_DATA_BYTES
 from siteswitch.network.https import Stranger, Tokens, server_tls
-from siteswitch.network.rotation import ON_HANGUP
+from siteswitch.network.rotation import TOKENS
 
 _DATA_LENGTH, _LINKS_LENGTH = "Siteswitch-Data-Length", "Siteswitch-Links-Length"
 _MAX_LINKS_BYTES = 2 << 20
@@ -47,15 +47,15 @@ class _KindQuery(msgspec.Struct, forbid_unknown_fields=True):
     lost: str | None = None
 
 
-def serve(config: Config, site: str, address: str, *, plain: bool) -> None:
+def serve(config: Config, site: str, address: str, *, plain: bool, probes: str | None = None) -> None:
     if not config.clients:
         raise ConfigError('Nobody could use the guard: add `[clients]`, with a line such as shop = "file:shop.token".')
     if plain and not _is_loopback(split_address(address)[0]):
         raise ConfigError("--plain would send tokens unencrypted. Listen on 127.0.0.1, or leave it out.")
     tokens = Tokens("clients", config.clients)
-    ON_HANGUP.append(lambda edited: tokens.replace(edited.clients))
+    TOKENS.takers.append(lambda edited: tokens.replace(edited.clients))
     front = partial(_Service, config, tokens)
-    run(config, site, front, address, None if plain else server_tls(config.tls))
+    run(config, site, front, address, None if plain else server_tls(config.tls), probes=probes)
 
 
 def _is_loopback(host: str) -> bool:
