@@ -4,6 +4,7 @@ import hashlib
 import json
 import os
 import re
+import shlex
 import shutil
 import subprocess
 import sys
@@ -15,6 +16,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 
 from siteswitch import config
+from siteswitch.cli.orders import rehearse
 from siteswitch.config.fingerprint import local_settings, shared_settings
 from siteswitch.deployment import certificates
 from siteswitch.deployment.writing import write
@@ -291,3 +293,10 @@ def test_each_guard_is_scraped_at_its_machine(hosts, out, local):
     assert guards["static_configs"][0]["targets"] == ["app.east.example.org:7501"]
     unit = (out / "machines/east-app/systemd/siteswitch-guard@.service").read_text()
     assert "--http app.east.example.org:7501" in unit
+
+
+def test_the_daily_rehearsal_needs_no_login_at_the_standby(hosts, out):
+    write(hosts, out)
+    unit = (out / "machines/east-a/systemd/siteswitch-rehearse.service").read_text()
+    words = shlex.split(re.search(r"ExecStart=.* rehearse (.*)", unit)[1])
+    assert rehearse.make_context("rehearse", words).params["accept_untried"]
