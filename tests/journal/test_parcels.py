@@ -1,14 +1,18 @@
 """A keeper's parcel files, and the scribe's budget for a link."""
 
 import os
+import random
 import struct
 from contextlib import closing
 from pathlib import Path
 
 import pytest
 
+from siteswitch.journal import parcel_files
 from siteswitch.journal.parcel_files import ParcelFiles
 from siteswitch.protocol.budget import LATE_S, Budget
+from siteswitch.protocol.messages.parcels import for_its_row, in_two, parts_of
+from siteswitch.runtime import sealing
 
 
 async def test_parcels_outlive_a_crash_that_cuts_the_last_one_short(tmp_path):
@@ -72,6 +76,47 @@ async def test_a_file_of_release_0_6_0_has_no_checksums_and_is_read(tmp_path):
     (tmp_path / "7-7-0123456789abcdef.parcels").write_bytes(struct.pack(">qI", 7, 5) + b"seven")
     with closing(ParcelFiles(tmp_path)) as files:
         assert (await files.get([7], 100), files.take_damage()) == ([b"seven"], 0)
+
+
+def bytes_read():
+    return int(Path("/proc/self/io").read_text().split()[1])
+
+
+@pytest.mark.parametrize("count", [200, 2000])
+@pytest.mark.parametrize("restarted", [False, True])
+async def test_parcels_in_any_order_cost_little_more_reading_than_their_size(tmp_path, monkeypatch, count, restarted):
+    monkeypatch.setattr(parcel_files, "_FILE_BYTES", 40_000)
+    monkeypatch.setattr(os, "fdatasync", lambda _: None)
+    monkeypatch.setattr(os, "fsync", lambda _: None)
+    parcels = {version: os.urandom(10_000) for version in range(1, count + 1)}
+    with closing(ParcelFiles(tmp_path)) as first:
+        for parcel in parcels.items():
+            await first.put([parcel])
+        with closing(ParcelFiles(tmp_path) if restarted else first) as files:
+            left, found, before = random.Random(1).sample(sorted(parcels), count), {}, bytes_read()
+            while left:
+                reply = await files.get(left[:40], 100_000)
+                found.update(zip(left, reply, strict=False))
+                left = left[len(reply) :]
+            assert found == parcels
+            assert bytes_read() - before < (2.5 if restarted else 1.5) * files.size
+
+
+async def test_a_row_is_given_out_alone_only_if_its_body_is_whole(tmp_path):
+    with closing(ParcelFiles(tmp_path)) as files:
+        await files.put([(1, b"sealed as one"), (2, in_two(b"row", b"body")), (3, in_two(b"row", b"body"))])
+        flip_a_bit(*tmp_path.glob("*parcels"))
+        assert await files.get([1, 2, 3], 100, rows_only=True) == [b"sealed as one", in_two(b"row", b""), None]
+
+
+def test_a_row_opens_without_its_body_and_a_body_that_repeats_it_costs_little():
+    keys, row = [sealing.new_key()], os.urandom(20_000)
+    sealed = sealing.seal_parcel(keys[0], 7, row + row, len(row))
+    assert len(sealed) < len(sealing.seal_parcel(keys[0], 7, row + row)) + 100
+    assert sealing.unseal_parcel(keys, 7, sealed) == row + row
+    assert sealing.unseal_row(keys, 7, parts_of(for_its_row(sealed))[0]) == row
+    assert sealing.unseal_parcel(keys, 7, for_its_row(sealed)) is None
+    assert sealing.unseal_parcel(keys, 8, sealed) is None
 
 
 def test_a_budget_keeps_a_thin_links_queue_short_and_opens_again_with_the_link():

@@ -178,9 +178,9 @@ async def refill_a_bare_put_and_a_carried_one(world, clients, faults, operator):
     await asyncio.sleep(2)
     fetch = parcels.fetch_parcels
 
-    async def fetch_slowly(*arguments):
+    async def fetch_slowly(*arguments, **options):
         await asyncio.sleep(1)
-        return await fetch(*arguments)
+        return await fetch(*arguments, **options)
 
     with mock.patch.object(parcels, "fetch_parcels", fetch_slowly):
         rows.restore(backup)

@@ -2,6 +2,8 @@
 
 One thread does all the work, so that no promise or lease waits for it. Keepers cannot open a seal, so each parcel has
 a checksum, and none is given out unless it matches. The files of release 0.6.0 have none.
+
+Every file's index stays in memory once it is known, at 16 bytes a parcel. So a reply costs only the parcels in it.
 """
 
 import asyncio
@@ -10,15 +12,16 @@ import os
 import secrets
 import struct
 import zlib
+from array import array
+from bisect import bisect_left, bisect_right
 from collections import deque
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from functools import lru_cache
 from pathlib import Path
 from typing import BinaryIO, NamedTuple, Protocol, TypeVar
 
-from siteswitch.protocol.messages.parcels import Parcel
+from siteswitch.protocol.messages.parcels import Parcel, for_its_row
 from siteswitch.protocol.versions import Version
 
 T = TypeVar("T")
@@ -28,7 +31,8 @@ _HEADER, _CHECKSUM = struct.Struct(">qI"), struct.Struct(">I")
 _CHECKED = "v2"
 """In the name of a file that has a checksum between each header and its parcel."""
 _FILE_BYTES = 4 << 20
-_INDEXES_KEPT = 128
+_READ_AT_ONCE = 64 << 20
+"""For one reply, since new parcels wait for the same thread."""
 
 
 class Shelf(Protocol):
@@ -37,8 +41,8 @@ class Shelf(Protocol):
     async def put(self, parcels: Sequence[Parcel]) -> None:
         """They are durable when it returns."""
 
-    async def get(self, versions: Sequence[Version], most_bytes: int) -> list[bytes | None]:
-        """It stops with the one that reaches so many bytes."""
+    async def get(self, versions: Sequence[Version], most_bytes: int, *, rows_only: bool = False) -> list[bytes | None]:
+        """It stops with the one that reaches so many bytes, or sooner, but never before the first."""
 
     async def erase(self, through: Version) -> None:
         """One that lies beside a later parcel may stay until that goes too."""
@@ -55,6 +59,22 @@ class _File(NamedTuple):
     high: Version
     size: int
     path: Path
+
+
+class _Packed:
+    """The index of a file that has been closed."""
+
+    def __init__(self, index: Index) -> None:
+        self._versions = array("q", sorted(index))
+        self._spans = array("I", itertools.chain.from_iterable(map(index.__getitem__, self._versions)))
+
+    def __len__(self) -> int:
+        return len(self._versions)
+
+    def get(self, version: Version) -> tuple[int, int] | None:
+        at = bisect_left(self._versions, version)
+        is_here = at < len(self._versions) and self._versions[at] == version
+        return (self._spans[2 * at], self._spans[2 * at + 1]) if is_here else None
 
 
 def _prefix(version: Version, sealed: bytes) -> bytes:
@@ -89,13 +109,13 @@ def _read_index(path: Path) -> Index:
 class ParcelFiles:
     def __init__(self, folder: Path) -> None:
         self._folder, self._thread = folder, ThreadPoolExecutor(1)
-        self._index_of = lru_cache(_INDEXES_KEPT)(self._read_through)
         self._closed: list[_File] = []
         self._open: BinaryIO | None = None
         self._index = Index()
         """Of the open file."""
-        self._counts: dict[Path, int] = {}
-        """How many whole parcels each file had when it was last written or read through."""
+        self._indexes: dict[Path, _Packed] = {}
+        """The whole parcels that each file had when it was last written or read through."""
+        self._bytes_read = 0
         self._damage: deque[Version] = deque()
         self._checks = itertools.count()
         for path in folder.glob("*.parcels"):
@@ -108,8 +128,8 @@ class ParcelFiles:
     async def put(self, parcels: Sequence[Parcel]) -> None:
         await self._in_thread(lambda: self._append(parcels))
 
-    async def get(self, versions: Sequence[Version], most_bytes: int) -> list[bytes | None]:
-        return await self._in_thread(lambda: self._read(versions, most_bytes))
+    async def get(self, versions: Sequence[Version], most_bytes: int, *, rows_only: bool = False) -> list[bytes | None]:
+        return await self._in_thread(lambda: self._read(versions, most_bytes, rows_only))
 
     async def erase(self, through: Version) -> None:
         await self._in_thread(lambda: self._remove(through))
@@ -168,18 +188,18 @@ class ParcelFiles:
         path.touch()  # One that has been removed is then found empty.
         named = path.rename(path.with_name(f"{low}-{high}-{path.stem}.parcels"))
         self._closed.append(_File(low, high, named.stat().st_size, named))
-        self._counts[named] = len(index)
+        self._indexes[named] = _Packed(index)
 
-    def _read_through(self, file: _File) -> Index:
+    def _read_through(self, file: _File) -> None:
         index = _read_index(file.path)
-        if file.path in self._counts:
-            whole = len(index) >= self._counts[file.path]
+        self._bytes_read += file.size
+        if file.path in self._indexes:
+            whole = len(index) >= len(self._indexes[file.path])
         else:
             whole = sum(_prefix_bytes(file.path) + length for _, length in index.values()) == file.size
-        self._counts[file.path] = len(index)
+        self._indexes[file.path] = _Packed(index)
         if not whole:
             self._damage.append(file.high)
-        return index
 
     def _check_next(self) -> None:
         if self._open and _read_index(Path(self._open.name)) != self._index:
@@ -188,32 +208,42 @@ class ParcelFiles:
         elif self._closed:
             self._read_through(self._closed[next(self._checks) % len(self._closed)])
 
-    def _read(self, versions: Sequence[Version], most_bytes: int) -> list[bytes | None]:
-        low, high = min(versions), max(versions)
-        indexes = {one.path: self._index_of(one) for one in self._closed if one.low <= high and low <= one.high}
-        indexes |= {Path(self._open.name): self._index} if self._open else {}
-        places = {v: (path, *index[v]) for path, index in indexes.items() for v in index.keys() & versions}
-        found: list[bytes | None] = []
-        wanted: dict[Path, list[tuple[int, int, int]]] = {}
-        for number, version in enumerate(versions):
-            found.append(None)
-            if version in places:
-                path, offset, length = places[version]
-                wanted.setdefault(path, []).append((number, offset, length))
-                if (most_bytes := most_bytes - length) <= 0:
-                    break
-        for path, parts in wanted.items():
-            before = _prefix_bytes(path)
-            with suppress(FileNotFoundError), path.open("rb", buffering=0) as file:
-                for number, offset, length in parts:
-                    record = os.pread(file.fileno(), before + length, offset - before)
-                    found[number] = _if_whole(versions[number], record, before)
-            if lost := [versions[number] for number, _, _ in parts if found[number] is None]:
-                self._damage.append(max(lost))
-                self._index_of.cache_clear()  # Or the damaged copy would go on hiding a whole one.
-                if self._open and path == Path(self._open.name):
-                    self._end()
+    def _read(self, versions: Sequence[Version], most_bytes: int, rows_only: bool) -> list[bytes | None]:
+        """It opens only a file whose range has a version that this reply reaches."""
+        ordered, homes = sorted(set(versions)), {version: list[_File]() for version in versions}
+        for file in reversed(self._closed):
+            for version in ordered[bisect_left(ordered, file.low) : bisect_right(ordered, file.high)]:
+                homes[version].append(file)
+        found, stop_at = list[bytes | None](), self._bytes_read + _READ_AT_ONCE
+        for version in versions:
+            sealed = self._find(version, homes[version])
+            found.append(sealed := for_its_row(sealed) if sealed and rows_only else sealed)
+            if (most_bytes := most_bytes - len(sealed or b"")) <= 0 or self._bytes_read >= stop_at:
+                break
         return found
+
+    def _find(self, version: Version, homes: list[_File]) -> bytes | None:
+        if self._open and version in self._index:
+            if sealed := self._parcel_at(Path(self._open.name), version, *self._index[version]):
+                return sealed
+            self._end()
+            homes = [self._closed[-1], *homes]
+        for file in homes:
+            if file.path not in self._indexes:
+                self._read_through(file)
+            if span := self._indexes[file.path].get(version):
+                if sealed := self._parcel_at(file.path, version, *span):
+                    return sealed
+                self._damage.append(version)
+                self._read_through(file)  # So that the damage is told once, and a new copy ends it.
+        return None
+
+    def _parcel_at(self, path: Path, version: Version, offset: int, length: int) -> bytes | None:
+        before = _prefix_bytes(path)
+        self._bytes_read += length
+        with suppress(FileNotFoundError), path.open("rb", buffering=0) as file:
+            return _if_whole(version, os.pread(file.fileno(), before + length, offset - before), before)
+        return None
 
     def _remove(self, through: Version) -> None:
         if self._index and min(self._index) <= through:
@@ -221,5 +251,5 @@ class ParcelFiles:
         for file in [file for file in self._closed if file.high <= through]:
             file.path.unlink(missing_ok=True)
             self._closed.remove(file)
-            self._counts.pop(file.path, None)
+            self._indexes.pop(file.path, None)
             self.size -= file.size

@@ -6,6 +6,10 @@ from typing import Any, Protocol
 from siteswitch.protocol.messages import Call, Reply
 from siteswitch.runtime.faults import FAULTS, Busy, Fault, StoreError, in_plain_words
 
+WHILE_ALIVE_S = 600.0
+"""The timeout of a call that grows with a backlog. The network ends it within seconds if its peer falls silent. Any
+sooner, and the next try would only queue behind this one."""
+
 
 class Unreachable(Fault):
     """No reply came. The call may or may not have been carried out."""

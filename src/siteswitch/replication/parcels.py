@@ -1,6 +1,7 @@
 """Takes carried puts from the journal: a site needs nothing of the other for those."""
 
 from collections.abc import Container, Iterable, Mapping, Sequence
+from functools import partial
 from typing import NamedTuple
 
 from msgspec import msgpack
@@ -14,6 +15,7 @@ from siteswitch.protocol.early import Known, Rulings, may_apply, rule_on
 from siteswitch.protocol.journal import Carriage, Fate, Intent, Loss, State
 from siteswitch.protocol.keys import Head, Key, Revision
 from siteswitch.protocol.messages.keepers import Peek
+from siteswitch.protocol.messages.parcels import parts_of
 from siteswitch.protocol.messages.transfers import Absent, Copied, Part, Wanted
 from siteswitch.protocol.salvage import as_salvaged
 from siteswitch.protocol.versions import Version
@@ -21,7 +23,7 @@ from siteswitch.replication.bodies import body_size
 from siteswitch.replication.restore import copy_back, copy_bodies
 from siteswitch.replication.transfer import copy
 from siteswitch.runtime import sealing
-from siteswitch.runtime.batcher import runs_of
+from siteswitch.runtime.batcher import batches, runs_of
 from siteswitch.runtime.faults import Fault
 from siteswitch.runtime.tasks import each
 from siteswitch.site import Site
@@ -31,32 +33,46 @@ from siteswitch.stores.cell import Cell
 _ANSWER_S = 3.0
 _RUN_BYTES, _ROW_BYTES = 8 << 20, 16 << 10
 """An intent does not give its row's size."""
+_ROWS_AT_ONCE = _RUN_BYTES // _ROW_BYTES
+_SMALL_BODY_BYTES = 512
+"""It costs less to fetch such a body with its row than to seal the two apart."""
 
 
 class Contents(NamedTuple):
     revision: Revision
     body: bytes | None
-    """None if it was too large, and was forwarded to the standby instead."""
+    """None if it was too large, and was forwarded to the standby instead. Empty if only the row was wanted."""
 
 
 _decode = msgpack.Decoder(Contents).decode
 
 
-def pack(key: bytes, contents: Contents) -> bytes:
-    return sealing.seal_parcel(key, contents.revision.version, msgpack.encode(contents))
+def pack(key: bytes, contents: Contents, *, level: int) -> bytes:
+    """A failover opens writes once it has every row, so no row may have to wait for a body."""
+    is_in_two = level >= 2 and len(contents.body or b"") > _SMALL_BODY_BYTES
+    row_bytes = len(msgpack.encode([contents.revision])) if is_in_two else 0
+    return sealing.seal_parcel(key, contents.revision.version, msgpack.encode(contents), row_bytes)
+
+
+def _open(keys: Sequence[bytes], version: Version, sealed: bytes) -> Contents | None:
+    return _decode(plain) if (plain := sealing.unseal_parcel(keys, version, sealed)) else None
+
+
+def _open_row(keys: Sequence[bytes], version: Version, sealed: bytes) -> Contents | None:
+    if parts := parts_of(sealed):
+        return _decode(row + msgpack.encode(b"")) if (row := sealing.unseal_row(keys, version, parts[0])) else None
+    whole = _open(keys, version, sealed)
+    return whole and Contents(whole.revision, whole.body and b"")
 
 
 async def _unpack(
-    site: Site, cell: Cell, state: State, puts: Sequence[Intent], promised: int = 0
+    site: Site, cell: Cell, state: State, puts: Sequence[Intent], promised: int = 0, *, rows_only: bool = True
 ) -> tuple[dict[Version, Contents], set[Version]]:
     own = carrying(site.stores, cell.index)
     if not (keys := await own.sealing_keys()) and state.sites[site.peer_name].standing == "member":
         keys = await own.sealing_keys(await carrying(site.peer, cell.index).sealing_keys())  # It has come back empty.
-
-    def opened(version: Version, sealed: bytes) -> Contents | None:
-        return _decode(plain) if (plain := sealing.unseal_parcel(keys, version, sealed)) else None
-
-    return await fetch_parcels(site.journal, state.voters, (put.version for put in puts), opened, promised)
+    versions, opened = [put.version for put in puts], partial(_open_row if rows_only else _open, keys)
+    return await fetch_parcels(site.journal, state.voters, versions, opened, promised, rows_only=rows_only)
 
 
 class _Unpacked:
@@ -78,7 +94,7 @@ class _Unpacked:
 
 async def _unpack_bodies(site: Site, cell: Cell, puts: Sequence[Intent]) -> dict[Version, Contents]:
     """The parcels that have all of their puts."""
-    found, _ = await _unpack(site, cell, site.journal.state, puts)
+    found, _ = await _unpack(site, cell, site.journal.state, puts, rows_only=False)
     return {version: contents for version, contents in found.items() if contents.body is not None}
 
 
@@ -98,8 +114,8 @@ async def restore(
     writes = [write for write in committed if is_in_journal(site, write)]
     if tombstones := [tombstone_of(write) for write in writes if write.deleted]:
         await cell.rows.copy_in(tombstones)
-    carried, restored = (put for put in writes if put.carriage), {row.version for row in tombstones}
-    for run in runs_of(carried, lambda put: _ROW_BYTES + body_size(put), _RUN_BYTES):
+    carried, restored = [put for put in writes if put.carriage], {row.version for row in tombstones}
+    for run in runs_of(carried, lambda put: _ROW_BYTES + (0 if store == "rows" else body_size(put)), _RUN_BYTES):
         if store == "rows":
             found, _ = await _unpack(site, cell, site.journal.state, run)
         else:
@@ -121,7 +137,7 @@ async def at_hand(
     """Once that state's epoch is promised: the puts whose parcels open, with whether each has its body too, and the
     others that may have been safe."""
     found, unsure = dict[Version, bool](), set[Version]()
-    for run in runs_of(puts, lambda put: _ROW_BYTES + body_size(put), _RUN_BYTES):
+    for run in batches(list(puts), _ROWS_AT_ONCE):
         opened, missing = await _unpack(site, cell, state, run, promised=state.epoch)
         found |= {version: contents.body is not None for version, contents in opened.items()}
         unsure.update(missing)
@@ -162,7 +178,8 @@ async def never_safe(site: Site, puts: Sequence[Version]) -> set[Version]:
         return set()
     journal = site.journal
     try:
-        found, unsure = await fetch_parcels(journal, tuple(journal.places), puts, lambda *_: True, journal.state.epoch)
+        voters, epoch = tuple(journal.places), journal.state.epoch
+        found, unsure = await fetch_parcels(journal, voters, puts, lambda *_: True, epoch, rows_only=True)
     except Unreachable:
         return set()
     tips = await journal.ask(Peek(), _ANSWER_S)  # Last, since a parcel may just have been erased.

@@ -13,6 +13,8 @@ import zstandard
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCMSIV
 
+from siteswitch.protocol.messages.parcels import in_two, parts_of
+
 _KEY_BYTES, _NONCE_BYTES = 32, 12
 
 
@@ -71,13 +73,29 @@ def unseal(keys: Iterable[bytes], names: bytes, sealed: bytes) -> list[bytes] | 
     return msgspec.msgpack.decode(zlib.decompress(packed), type=list[bytes]) if packed else None
 
 
-def seal_parcel(key: bytes, version: int, contents: bytes) -> bytes:
-    return _encrypt(key, b"put %d" % version, zstandard.compress(contents, 1))
+def seal_parcel(key: bytes, version: int, contents: bytes, row_bytes: int = 0) -> bytes:
+    """Given `row_bytes`, so many of the first can be opened alone. All are compressed as one stream even so, since a
+    rendered body repeats its row."""
+    if not row_bytes:
+        return _encrypt(key, b"put %d" % version, zstandard.compress(contents, 1))
+    stream = zstandard.ZstdCompressor(1).compressobj(len(contents))
+    row = stream.compress(contents[:row_bytes]) + stream.flush(zstandard.COMPRESSOBJ_FLUSH_BLOCK)
+    body = stream.compress(contents[row_bytes:]) + stream.flush()
+    return in_two(_encrypt(key, b"row %d" % version, row), _encrypt(key, b"body %d" % version, body))
 
 
-def unseal_parcel(keys: Iterable[bytes], version: int, sealed: bytes) -> bytes | None:
-    packed = _decrypt(keys, b"put %d" % version, sealed)
+def unseal_parcel(keys: Sequence[bytes], version: int, sealed: bytes) -> bytes | None:
+    if parts := parts_of(sealed):
+        row, body = _decrypt(keys, b"row %d" % version, parts[0]), _decrypt(keys, b"body %d" % version, parts[1])
+        packed = row + body if row and body else None
+    else:
+        packed = _decrypt(keys, b"put %d" % version, sealed)
     return zstandard.decompress(packed) if packed else None
+
+
+def unseal_row(keys: Sequence[bytes], version: int, sealed_row: bytes) -> bytes | None:
+    packed = _decrypt(keys, b"row %d" % version, sealed_row)
+    return zstandard.ZstdDecompressor().decompressobj().decompress(packed) if packed else None
 
 
 def seal_actor(key: bytes, actor: str) -> bytes:

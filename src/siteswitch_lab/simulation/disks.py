@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 from siteswitch.journal.bookmark import Bookmark, Position
 from siteswitch.journal.log import Facts, Log
 from siteswitch.protocol.journal import Entry
-from siteswitch.protocol.messages.parcels import Parcel
+from siteswitch.protocol.messages.parcels import Parcel, for_its_row
 from siteswitch.protocol.versions import Version
 
 _PARCELS_IN_A_REPLY = 20
@@ -24,8 +24,9 @@ class MemoryShelf:
             self.parcels.update(parcels)
             self.size += sum(len(sealed) for _, sealed in parcels)
 
-    async def get(self, versions: Sequence[Version], most_bytes: int) -> list[bytes | None]:
-        return [self.parcels.get(version) for version in versions[:_PARCELS_IN_A_REPLY]]
+    async def get(self, versions: Sequence[Version], most_bytes: int, *, rows_only: bool = False) -> list[bytes | None]:
+        found = (self.parcels.get(version) for version in versions[:_PARCELS_IN_A_REPLY])
+        return [for_its_row(sealed) if sealed and rows_only else sealed for sealed in found]
 
     async def erase(self, through: Version) -> None:
         self.parcels = {version: sealed for version, sealed in self.parcels.items() if version > through}

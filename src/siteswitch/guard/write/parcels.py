@@ -61,7 +61,8 @@ class Packer:
             basis=put.basis,
         )
         key = self._keys[self._site.stores.shard_index(revision.key)]
-        return pack(key, Contents(revision, body))
+        state = self._site.stores.known_state()
+        return pack(key, Contents(revision, body), level=state.level if state else 1)
 
     async def seal_actor(self, actor: str) -> bytes:
         """With the first shard's key, as a transaction's is. A write does not fail for want of it, and names nobody."""

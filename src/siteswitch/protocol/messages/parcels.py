@@ -8,6 +8,27 @@ from siteswitch.protocol.versions import Version
 
 Parcel = tuple[Version, bytes]
 _CHANNEL = "parcels"
+_IN_TWO, _LENGTH_BYTES = b"row,body", 4
+"""Any other parcel begins with a random nonce."""
+
+
+def in_two(row: bytes, body: bytes) -> bytes:
+    """A parcel whose sealed row a keeper can give out alone. Only from level 2."""
+    return _IN_TWO + len(row).to_bytes(_LENGTH_BYTES) + row + body
+
+
+def parts_of(sealed: bytes) -> tuple[bytes, bytes] | None:
+    """None if its row and body were sealed as one."""
+    if not sealed.startswith(_IN_TWO):
+        return None
+    start = len(_IN_TWO) + _LENGTH_BYTES
+    end = start + int.from_bytes(sealed[len(_IN_TWO) : start])
+    return sealed[start:end], sealed[end:]
+
+
+def for_its_row(sealed: bytes) -> bytes:
+    """As little of a parcel as opens to its row."""
+    return in_two(parts[0], b"") if (parts := parts_of(sealed)) else sealed
 
 
 def bytes_in(parcels: list[Parcel]) -> int:
@@ -71,6 +92,8 @@ class Kept(Struct, array_like=True):
 
 class FetchParcels(Call[Kept]):
     versions: list[Version]
+    rows_only: bool = False
+    """A keeper may then leave out the bodies, once it has checked that it has them."""
 
     @property
     def channel(self) -> str:
