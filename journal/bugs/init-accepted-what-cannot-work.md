@@ -6,7 +6,7 @@
 
 **Cause.** Each key was checked for its form, and not against the others.
 
-**Fix.** A certificate names `local`, and a wheel is copied with its extras. The rest are refused by their keys, as are a mistyped address, a `host` of `0.0.0.0` or `localhost`, and `packages` without siteswitch's wheel or a URL.
+**Fix.** A certificate names `local`, and a wheel is copied with its extras. The rest are refused by their keys, as are a mistyped address, a `host` of `0.0.0.0` or `localhost`, and `packages` without siteswitch. Refusing the bare name `siteswitch` was tried and taken back, since a private index may serve it.
 
 **Cost.** An inventory with one of those mistakes must be mended before `init` runs again.
 

@@ -169,7 +169,7 @@ def test_the_authority_is_replaced_in_three_runs_and_each_trusts_the_one_before(
         ("py3-none-any.whl", "none.whl", "No such file"),
         ('any.whl"]', 'any.whl", "./shop"]', "'./shop', which no machine would find"),
         ('any.whl"]', 'any.whl", "shop @ file:///srv/shop"]', "which no machine would find"),
-        ("packages = [", 'packages = ["siteswitch"] # ', "lacks siteswitch's wheel"),
+        ("packages = [", 'packages = ["django"] # ', "lacks siteswitch's wheel"),
         ("web = [8000]", "web = [9000]", "east-app.web` has port 9000, which its gateway uses"),
         ('"balancer"]', '"balancer"], web = [8080]', "has port 8080, which its balancer uses"),
         ("web = [8000]", "web = [8000, 8000]", "has port 8000 twice"),

@@ -182,8 +182,7 @@ def _bad_packages(inventory: Inventory) -> Iterator[str]:
     for package in inventory.packages:
         if not (LOCAL_PACKAGE.fullmatch(package) or _REMOTE_PACKAGE.fullmatch(package)):
             yield f"`packages` has {package!r}, which no machine would find. Name its wheel, from `pip wheel`."
-    # A bare name would install whatever an index has under it.
-    if not any("://" in one or re.search(r"siteswitch-[^/]*\.(whl|tar\.gz)", one) for one in inventory.packages):
+    if not any("://" in one or "siteswitch" in one for one in inventory.packages):
         yield "`packages` lacks siteswitch's wheel. Make it in a clone, with `pip wheel --no-deps .`."
 
 
