@@ -10,6 +10,7 @@ import socket
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -284,3 +285,17 @@ def test_a_stranded_delete_is_not_shown_as_an_empty_file(pair):
 @pytest.fixture(autouse=True)
 def interruptible():
     signal.signal(signal.SIGINT, signal.default_int_handler)  # A shell's background job would pass on ignoring it.
+
+
+def test_an_empty_key_is_refused(pair):
+    status, _, problem = pair.call("/api/explain?kind=page&key=")
+    assert (status, problem["detail"]) == (400, "A key is 1 to 255 bytes of UTF-8.")
+
+
+@pytest.mark.parametrize("words", [("report", "--format", "csv"), ("status",), ("--json", "status")], ids=" ".join)
+def test_output_to_a_full_disk_ends_with_a_sentence_and_a_documented_code(pair, words):
+    pair.east.lose(["Lost"])
+    with Path("/dev/full").open("w") as full:
+        process = pair.start(*words, stdout=full)
+    _, said = process.communicate()
+    assert (process.returncode, b"No space left" in said, b"Traceback" in said) == (6, True, False)

@@ -5,7 +5,8 @@ import asyncio
 import pytest
 from playwright.sync_api import expect
 
-from siteswitch.protocol.operations import Resolve
+from siteswitch.protocol.cases import SeatsStatus
+from siteswitch.protocol.operations import Operation, PlaceReplace, Resolve
 
 
 def open_screen(page, pair, screen):
@@ -118,3 +119,58 @@ def test_the_banner_names_the_store_that_fails_and_not_the_work_that_waits_for_i
     open_screen(page, pair, "Overview")
     expect(page.get_by_role("alert")).to_contain_text("east rows 1: It takes no write.")
     expect(page.get_by_role("alert")).not_to_contain_text("deletes")
+
+
+def replace_west_with_north(pair):
+    now = pair.east.now
+    now.sites = {"east": now.sites["east"], "north": now.sites["west"]}
+    now.seats = SeatsStatus("witness", None, False, None, ["west"])
+
+
+@pytest.mark.parametrize("screen", ["Overview", "Report", "Conflicts", "History"])
+def test_each_screen_goes_on_following_the_status_through_a_change_of_seats(page, pair, screen):
+    open_screen(page, pair, screen)
+    expect(page).to_have_title("east writes · siteswitch")
+    replace_west_with_north(pair)
+    expect(page.get_by_role("link", name="west's console")).to_have_count(0)
+    pair.east.now.writes = "down"
+    expect(page.get_by_role("alert")).to_contain_text("Writes are down")
+    page.get_by_role("link", name="Overview").click()
+    expect(page.locator(".tile").first).to_contain_text("not taking writes")
+    expect(page.get_by_role("main")).to_contain_text("Retired: west")
+
+
+def test_a_status_that_cannot_be_drawn_withdraws_the_old_figures_until_one_can(page, pair):
+    open_screen(page, pair, "Overview")
+    expect(page.locator(".tile").first).to_contain_text("east")
+    pair.east.now.writer = "nowhere"
+    expect(page.get_by_role("alert")).to_contain_text("cannot show the current status")
+    expect(page.locator(".tile").first).to_be_hidden()
+    pair.east.now.writer = "east"
+    expect(page.locator(".tile").first).to_be_visible()
+
+
+def test_nobody_is_said_to_have_ordered_a_failover_that_fired_by_itself(page, pair):
+    pair.east.lose(["Lost"])
+    pair.east.operations["f1"].armed_by = "arm-1"
+    open_screen(page, pair, "Report")
+    expect(page.get_by_role("main")).to_contain_text("that oncall had armed began by itself")
+    page.get_by_role("link", name="History").click()
+    expect(page.get_by_role("main")).to_contain_text("fired by itself, as armed by oncall")
+    assert b"fired by itself" in pair.run("history")[1]
+
+
+def test_history_names_the_places_that_were_traded(page, pair):
+    pair.east.operations["p1"] = Operation("p1", PlaceReplace("west", "north"), "oncall", 0, outcome="done")
+    open_screen(page, pair, "History")
+    expect(page.get_by_role("main")).to_contain_text("Place replace west with north")
+
+
+def test_a_refused_arming_keeps_what_was_typed(page, pair):
+    pair.east.outcome = "refused"
+    open_screen(page, pair, "Overview")
+    page.get_by_role("button", name="Arm a failover to west…").click()
+    page.get_by_label("After how many seconds").fill("17")
+    page.get_by_role("button", name="Arm a failover to west", exact=True).click()
+    expect(page.get_by_role("dialog")).to_contain_text("The script says refused")
+    expect(page.get_by_label("After how many seconds")).to_have_value("17")

@@ -45,6 +45,7 @@ async def serve(config: Config, node: Node, desk: Desk | None, *, unseated: bool
     host, port = split_address(node.http)
     app = _application(config, desk)
     if unseated:
+        app.router.add_route("*", "/", _no_desk)
         app.router.add_route("*", "/api/{rest:.*}", _no_desk)
     runner = web.AppRunner(app, access_log=None, logger=request_log, shutdown_timeout=0.5)
     await runner.setup()
@@ -72,7 +73,7 @@ def _application(config: Config, desk: Desk | None) -> web.Application:
 
 
 async def _no_desk(_: web.Request) -> web.Response:
-    raise Refusal(503, "This controller's site has no seat. Ask another.")
+    raise Refusal(503, "This controller's site has no seat: it is a guest, or is retired. Ask another.")
 
 
 def _fixed(body: bytes, content_type: str) -> Handler:

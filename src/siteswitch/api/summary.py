@@ -69,11 +69,14 @@ def _group(finding: str, state: FindingState, type_: str) -> str:
 def _event(operation: views.Operation) -> str:
     if operation.operation == DAMAGE:
         return "This is the damage that the auditors have found in passing."
-    when = f"On {operation.started:%Y-%m-%d at %H:%M} UTC, {operation.who or 'an operator'}"
+    when, who = f"On {operation.started:%Y-%m-%d at %H:%M} UTC,", operation.who or "an operator"
     why = f" ({operation.why})" if operation.why else ""
     if operation.type != "failover":
-        return f"{when} ran {'an audit of all stores' if operation.type == 'audit' else f'a {operation.type}'}{why}."
+        return (
+            f"{when} {who} ran {'an audit of all stores' if operation.type == 'audit' else f'a {operation.type}'}{why}."
+        )
     opened = operation.writes_open_seconds
-    return f"{when} ordered an emergency move to {operation.order['to']}{why}." + (
-        "" if opened is None else f" Writes reopened {opened:,.1f} s later."
-    )
+    reopened = "" if opened is None else f" Writes reopened {opened:,.1f} s later."
+    move = f"emergency move to {operation.order['to']}"
+    event = f"the {move} that {who} had armed began by itself" if operation.fired else f"{who} ordered an {move}"
+    return f"{when} {event}{why}.{reopened}"

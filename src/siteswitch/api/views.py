@@ -37,6 +37,8 @@ class Operation(Struct):
     steps: list[Step]
     hooks: list[HookResult]
     controller: str
+    fired: bool
+    """It is an armed failover, and `who` armed it."""
     revision: int
     unprotected_tables: list[str]
     site_silent: bool | msgspec.UnsetType = msgspec.UNSET
@@ -52,6 +54,7 @@ class Operation(Struct):
             order["expect_version"] = show(order["expect_version"]) if "expect_version" in order else None
         fields |= {name: order.pop(name) for name in ("type", "why", "dry_run")}
         fields |= {"operation": fields.pop("id"), "order": order}
+        fields["fired"] = bool(operation.armed_by)
         fields["started"] = datetime.fromtimestamp(operation.started, UTC)
         return cls(**{name: fields[name] for name in cls.__struct_fields__})
 

@@ -1,5 +1,6 @@
 """The command tree, and the one place where failures become messages and exit codes."""
 
+import errno
 import gc
 import io
 import os
@@ -124,8 +125,13 @@ def _run() -> NoReturn:
     except Exception as error:
         failure = _failure(error)
         note(f"{wording.outcome(failure.outcome) if failure.exit_code != USAGE_EXIT else 'Error'}: {failure}")
-    if as_json:
-        print_json({**failure.fields, "outcome": failure.outcome, "reason": str(failure)})
+    try:
+        if as_json:
+            print_json({**failure.fields, "outcome": failure.outcome, "reason": str(failure)})
+        if sys.stdout:
+            sys.stdout.flush()
+    except OSError:  # What is left in the buffer would fail again as Python exits, and replace the exit code.
+        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
     sys.exit(failure.exit_code)
 
 
@@ -136,5 +142,7 @@ def _failure(error: Exception) -> Failure:
         return error
     if isinstance(error, click.Abort):
         return Failure("unknown", "The command was interrupted.")
+    if isinstance(error, OSError) and error.errno in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG):
+        return Failure("unknown", f"Its output is not whole: {error.strerror}. Make room, and ask again.")
     traceback.print_exception(error)
     return Failure("unknown", f"The command itself failed: {error!r}. Ask `status` for the state now.")

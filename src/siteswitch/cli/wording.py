@@ -140,7 +140,7 @@ def status(status: Json) -> str:
     doing = "none"
     if running:
         at = f": {running['steps'][-1]['name']}" if running["steps"] else ""
-        doing = f"{order(running)} by {running['who']}, for {duration(running['seconds'])}{at}"
+        doing = f"{order(running)} {_cause(running)}, for {duration(running['seconds'])}{at}"
     at_risk = status["at_risk_keys"]
     loss = "unknown" if at_risk is None else f"up to {_plural(at_risk, 'key')}" if at_risk else "nothing"
     if tables := status.get("unprotected_tables"):
@@ -165,6 +165,10 @@ def status(status: Json) -> str:
     notes = "\n".join(line for name, site in status["sites"].items() for line in _readiness(name, site))
     advice = status.get("advice") and f"{status['advice']['why']}\n  Next: siteswitch {status['advice']['command']}"
     return "\n\n".join(filter(None, [table(summary), table(stores), _cells(status["sites"]), notes, advice]))
+
+
+def _cause(operation: Json) -> str:
+    return f"fired by itself, as armed by {operation['who']}" if operation.get("fired") else f"by {operation['who']}"
 
 
 def _terms(armed: Json) -> str:
@@ -225,7 +229,7 @@ def history(history: Json) -> str:
     for each in history["operations"]:
         when = each["started"][:19].replace("T", " ")
         ending = f"{each['outcome'] or 'running'}, {duration(each['seconds'])}"
-        lines.append(f"{when} UTC  {order(each)}  by {each['who']}  {ending}  [{each['operation']}]")
+        lines.append(f"{when} UTC  {order(each)}  {_cause(each)}  {ending}  [{each['operation']}]")
         lines += [f"  Why: {escaping.name(each['why'])}"] if each["why"] else []
         lines += [*map(step, each["steps"]), *map(hook, each["hooks"]), f"  {each['reason']}", ""]
     if history.get("complete") is False:

@@ -48,6 +48,7 @@ def run(config: Config, name: str, data_dir: Path) -> None:
     handler = logging.StreamHandler()
     handler.setFormatter(_JsonLines(name))
     logging.basicConfig(level=logging.INFO, handlers=[handler])
+    logging.captureWarnings(True)
     gc.freeze()
     gc.set_threshold(20_000, 20, 50)
     with contextlib.suppress(asyncio.CancelledError):

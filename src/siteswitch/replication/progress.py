@@ -10,6 +10,8 @@ from siteswitch.site.auditors import in_turn
 
 _RATE_S = 5.0
 """Long enough to span the bursts in which a lagging link lets data through."""
+_MOST_APART = 5
+"""The estimates by keys and by bytes."""
 
 
 class Tally:
@@ -46,7 +48,10 @@ def in_words(store: Copied, left: Left) -> str:
     if left.uncounted and left.done:
         return f"{store}: {left.done:,} keys copied so far, {left.keys_per_s:,.0f} a second"
     if left.seconds is not None and left.seconds >= _RATE_S:
-        return f"{store}: {left.keys:,} keys and {left.bytes / 1e6:,.1f} MB to go, about {left.seconds:,.0f} s"
+        # While large bodies are in flight only small ones end, and the bytes' rate then says nothing.
+        is_steady = left.seconds * left.keys_per_s <= _MOST_APART * left.keys
+        time = f", about {left.seconds:,.0f} s" if is_steady else ""
+        return f"{store}: {left.keys:,} keys and {left.bytes / 1e6:,.1f} MB to go{time}"
     return ""
 
 

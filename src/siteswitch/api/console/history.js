@@ -2,13 +2,13 @@
 
 import { get } from "./api.js";
 import { REFRESH_MS, badge, duration, every, h, moment, notice, refresher } from "./dom.js";
-import { details, title } from "./operation.js";
+import { cause, details, title } from "./operation.js";
 
 const entry = (operation, open) =>
   h("details", { open, "data-id": operation.operation },
     h("summary",
       h("strong", title(operation)), badge(operation.outcome ?? "running"),
-      h("span.quiet", `${moment(operation.started)}, by ${operation.who}, ${duration(operation.seconds)}`)),
+      h("span.quiet", `${moment(operation.started)}, ${cause(operation)}, ${duration(operation.seconds)}`)),
     operation.why && h("p", `Why: ${operation.why}`),
     details(operation),
     h("p.quiet", h("code", operation.operation), " ",

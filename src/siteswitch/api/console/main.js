@@ -63,12 +63,26 @@ async function signIn() {
   }
   session.mayAct = session.role === "operator";
   if (!session.mayAct) delete screens.conflicts;
-  put(document.querySelector("#who"),
-    h("span.quiet", `${session.who}${session.mayAct ? "" : ", view only"} · seen from ${session.site}`),
-    otherConsoles(),
-    h("button.plain", { onclick: signOut }, "Sign out"));
+  showWho();
   show();
   poll();
+}
+
+const showWho = () => redraw(document.querySelector("#who"), session.consoles, () => [
+  h("span.quiet", `${session.who}${session.mayAct ? "" : ", view only"} · seen from ${session.site}`),
+  otherConsoles(),
+  h("button.plain", { onclick: signOut }, "Sign out")]);
+
+/** Places come, go and trade seats while the page is open, and every screen goes by the status that it is given. */
+function followSeats({ sites, seats }) {
+  if (!seats) return;
+  session.sites = Object.keys(sites).filter((name) => name !== seats.guest);
+  session.places = [...session.sites, seats.witness].filter(Boolean);
+  if (session.sites.some((site) => !Object.hasOwn(session.consoles, site))) {
+    get("/api/session").then(({ consoles }) => Object.assign(session, { consoles }), () => {});
+  }
+  session.consoles = Object.fromEntries(Object.entries(session.consoles).filter(([site]) => session.sites.includes(site)));
+  showWho();
 }
 
 function show() {
@@ -78,13 +92,27 @@ function show() {
     h("a", { href: `#${each}`, "aria-current": each === name && "page" }, capital(each))));
   screen = screens[name](session, argument);
   put(main, h("h1.unseen", name), screen.element);
-  withdrawIfSilent();
-  if (status !== undefined) screen.update?.(status);
+  if (status !== undefined) draw();
 }
 
-/** Old figures would pass for current ones. The overview shows each as unknown, and the other screens go. */
-function withdrawIfSilent() {
-  main.hidden = status === null && !screen.showsUnknown;
+/** Old figures would pass for current ones. With no status the overview shows each as unknown, and the other screens go.
+ * So does a screen that cannot be drawn, until it can. */
+function draw() {
+  try {
+    latest.status = status;
+    document.title = "siteswitch";
+    const { tone, text, title } = status ? aboutWrites(status) : { title: "No answer" };
+    redraw(banner, text, () => text);
+    [banner.className, banner.hidden] = [`notice ${tone}`, !text];
+    document.title = `${title} · siteswitch`;
+    if (status) followSeats(status);
+    screen.update?.(status);
+    [contact.hidden, main.hidden] = [status !== null, status === null && !screen.showsUnknown];
+  } catch (error) {
+    console.error(error);
+    redraw(contact, error.message, () => `This screen cannot show the current status (${error.message}). Run siteswitch status.`);
+    [contact.hidden, main.hidden] = [false, true];
+  }
 }
 
 async function poll() {
@@ -96,18 +124,12 @@ async function poll() {
     } catch (error) {
       if (error.status === 401) return signOut();
       status = null;
-      redraw(contact, heard, () => [`No answer from this controller since ${heard.toLocaleTimeString()}. `,
+      redraw(contact, [heard, error.status && error.message], () => [
+        error.status ? `No status since ${heard.toLocaleTimeString()}. ${error.message} ` : `No answer from this controller since ${heard.toLocaleTimeString()}. `,
         "Run siteswitch status, or open ", otherConsoles()]);
     }
-    contact.hidden = status !== null;
-    latest.status = status;
-    const { tone, text, title } = status ? aboutWrites(status) : { title: "No answer" };
-    redraw(banner, text, () => text);
-    [banner.className, banner.hidden] = [`notice ${tone}`, !text];
-    document.title = `${title} · siteswitch`;
-    withdrawIfSilent();
     record(status);
-    screen.update?.(status);
+    draw();
     await pause(1000);
   }
 }

@@ -11,9 +11,10 @@ const TONES = { done: "good", refused: "warn", aborted: "warn" };
 const budgetOf = ({ order }) => Math.min(order.max_pause_s ?? BUDGET_SECONDS, BUDGET_SECONDS);
 
 export function title({ type, order, dry_run }) {
-  const subject = order.to ? ` to ${order.to}` : order.site ? ` ${order.site}` : "";
+  const subject = order.to ? ` to ${order.to}` : order.site ?? order.place ? ` ${order.site ?? order.place}` : "";
   return [
-    capital(type) + subject,
+    capital(type.replace("-", " ")) + subject,
+    order.by && ` with ${order.by}`,
     type === "adopt" && Object.keys(order).filter((name) => order[name] === true).map((name) => ` --${name.replaceAll("_", "-")}`),
     order.names?.map((name) => [" ", keyName(name)]),
     type === "arm" && `, after ${duration(order.after_s)}, losing at most ${count(order.lose_at_most)}`,
@@ -22,6 +23,8 @@ export function title({ type, order, dry_run }) {
     dry_run && " (dry run)",
   ];
 }
+
+export const cause = ({ who, fired }) => (fired ? `fired by itself, as armed by ${who}` : `by ${who}`);
 
 /** For each running step, its count and how many of its seconds had passed when that was first seen. */
 const advances = new Map();
@@ -85,6 +88,6 @@ export function details(operation) {
 
 export const progress = (operation) => [
   h("div.heading", h("h2", title(operation)), badge(operation.outcome ?? "running")),
-  h("p.quiet", `By ${operation.who}, ${duration(operation.seconds)}`, operation.why && `: ${operation.why}`),
+  h("p.quiet", `${capital(cause(operation))}, ${duration(operation.seconds)}`, operation.why && `: ${operation.why}`),
   details(operation),
 ];

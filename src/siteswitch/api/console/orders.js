@@ -8,6 +8,7 @@ import { latest, stillWriting } from "./writes.js";
 
 const DRY_RUN_MS = { failover: 700, switch: 2000, reconcile: 2000 }; // A switch's checks write to the new site's stores.
 const STALE_MS = 3000;
+const [MOST_SECONDS, MOST_WRITES] = [86_400, 1e12];
 
 const ORDERS = {
   switch: (site) => ({
@@ -26,10 +27,11 @@ const ORDERS = {
   arm: (site) => ({
     label: `Arm a failover to ${site}`, body: { to: site },
     about: `It fires once, when ${site} and the witness have heard nothing safe from the writer for this long. ` +
-      "If it would lose more than you allow, it declines, and the writer may resume.",
+      "If it would lose more than you allow, it declines, and the writer may resume. " +
+      "This limit counts each write. The overview counts keys, of which one may have several.",
     numbers: [
-      { name: "after_s", label: "After how many seconds", least: 3 },
-      { name: "lose_at_most", label: "Acknowledged writes that it may lose", least: 0 },
+      { name: "after_s", label: "After how many seconds", least: 3, most: MOST_SECONDS },
+      { name: "lose_at_most", label: "Acknowledged writes that it may lose", least: 0, most: MOST_WRITES },
     ],
   }),
   disarm: () => ({ label: "Disarm", about: "No failover happens by itself any more." }),
@@ -66,7 +68,7 @@ function open(plan, site, silentPlaces) {
   const down = silentPlaces.map((place) => h("input", { type: "checkbox", value: place, onchange: () => runDry(false) }));
   const undelete = h("input", { type: "checkbox", onchange: () => runDry(false) });
   const numbers = (plan.numbers ?? []).map((number) =>
-    ({ ...number, input: h("input", { type: "number", required: true, min: number.least, value: number.least }) }));
+    ({ ...number, input: h("input", { type: "number", required: true, min: number.least, max: number.most, value: number.least }) }));
   let prediction = null;
   let stale = false;
 
@@ -129,21 +131,28 @@ function open(plan, site, silentPlaces) {
     const [steps, leave] = [h("div", notice("", "Sending the order…")), close("Close")];
     put(dialog, steps, h("div.actions", leave));
     leave.focus();
-    await order(plan.type, given, (operation) => put(steps, progress(operation)))
-      .catch((error) => steps.append(notice("bad", error.message)));
+    const ended = await order(plan.type, given, (operation) => put(steps, progress(operation))).catch((error) => {
+      steps.append(notice("bad", error.message));
+      return error.status < 500 && { outcome: "refused", reason: error.message };
+    });
+    if (ended.outcome === "refused" && numbers.length > 0) { // What was typed stays, to be corrected.
+      put(cost, verdict(ended));
+      put(dialog, form);
+      go.focus();
+    }
   }
 
   const lastResort = h("fieldset", { hidden: true },
     h("legend", "Only if too few places answer"),
     down.map((box) => h("label", box, ` I have made sure that ${box.value} is stopped`)),
     down.length > 1 && h("label", undelete, ` I accept that ${site} may serve keys that were deleted without it`));
-  put(dialog, h("form", { onsubmit },
+  const form = h("form", { onsubmit },
     h("h2", plan.label), h("p.quiet", plan.about), cost, lastResort,
     numbers.map(({ label, input }) => field(label, input)),
     plan.dryRun && field(`Type ${site} to go ahead`, typed),
     field("Why (for the history)", why),
-    h("div.actions", close("Cancel"), go)));
-  document.body.append(dialog);
+    h("div.actions", close("Cancel"), go));
+  document.body.append(put(dialog, form));
   dialog.showModal();
   if (plan.dryRun) keepPredicting();
 }

@@ -61,8 +61,11 @@ function buttons(session, status, site) {
 function arming(session, { armed, disarmed }) {
   const terms = armed && `after ${duration(armed.after_s)}, losing at most ${plural(armed.lose_at_most, "write")}`;
   return (armed || disarmed) && [
-    h("h2", armed ? "A failover is armed" : "The failover is disarmed"),
-    armed ? h("p", `To ${armed.to}, ${terms}. Armed by ${armed.who}.`) : notice("warn", `That is because ${DISARMED[disarmed.cause]}. ${disarmed.reason}`),
+    h("h2", !armed ? "The failover is disarmed" : armed.obstacle ? "The armed failover cannot fire" : "A failover is armed"),
+    armed?.obstacle && notice("warn", armed.obstacle),
+    armed ? h("p", `To ${armed.to}, ${terms}. Armed by ${armed.who}.`)
+      : notice("warn", [`That is because ${DISARMED[disarmed.cause]}. ${disarmed.reason}`,
+        disarmed.reason && h("span.fix", `That is what ${disarmed.operation} said as it ended. The rest of this page is current.`)]),
     session.mayAct && h("div.actions", orderButton("disarm"))];
 }
 
@@ -94,7 +97,7 @@ export function overview(session) {
   const advice = h("section.card.advice", { hidden: true, "aria-label": "What would help" });
   const armed = h("section.card", { hidden: true, "aria-label": "Armed failover" });
   const running = h("section.card.running", { hidden: true, "aria-label": "Running operation" }, steps, abort);
-  const [cards, grid] = [new Map(), h("div.sites")];
+  const [cards, grid, retired] = [new Map(), h("div.sites"), h("div")];
   let sites = [];
   // A guest comes and goes, and may take a seat, while the page is open.
   function show(names) {
@@ -104,11 +107,9 @@ export function overview(session) {
   }
   show(session.sites);
   function update(status) {
-    if (status?.seats) {
-      session.sites = Object.keys(status.sites).filter((name) => name !== status.seats.guest);
-      session.places = [...session.sites, status.seats.witness].filter(Boolean);
-      show(Object.keys(status.sites));
-    }
+    if (status?.seats) show(Object.keys(status.sites));
+    const gone = status?.seats?.retired ?? [];
+    redraw(retired, gone, () => gone.length > 0 && h("p.quiet", `Retired: ${gone.join(", ")}.`));
     put(summary, tiles(session, status));
     advice.hidden = !status?.advice;
     redraw(advice, status?.advice, () => status?.advice &&
@@ -121,5 +122,5 @@ export function overview(session) {
     redraw(abort, abortable, () => abortable && orderButton("abort"));
     for (const site of sites) site.update(status);
   }
-  return { element: [summary, advice, armed, running, grid], update, showsUnknown: true };
+  return { element: [summary, advice, armed, running, grid, retired], update, showsUnknown: true };
 }

@@ -128,7 +128,7 @@ export function report(session, named) {
 
   function update(status) {
     if (!status) return;
-    const away = session.sites.filter((site) => site !== status.writer && ["fenced", "unreachable"].includes(status.sites[site].state));
+    const away = Object.keys(status.sites).filter((site) => site !== status.writer && ["fenced", "unreachable"].includes(status.sites[site].state));
     const back = away.filter((site) => status.sites[site].state === "fenced");
     redraw(actions, [away, back], () => session.mayAct &&
       [back.map((site) => orderButton("rejoin", site)), orderButton("reconcile"), orderButton("audit"), away.map((site) => orderButton("giveUp", site))]);
