@@ -24,4 +24,4 @@ A runner that is frozen cannot kill anything, so a second small process holds th
 
 Runners check in with the controllers of *both* sites. The controller that runs a switch then knows the old site's jobs without a call, and a switch with no jobs sends nothing more than before. Its order to stop lapses 3 s after it falls silent.
 
-Jobs stop before the drain, as in Wikimedia's runbook. Stopping them after it would leave them idle for less time, but the drain would be 30 s old at the fence.
+Jobs first stopped before the drain, as in Wikimedia's runbook, since the drain would otherwise be 30 s old at the fence. That [took a website down](bugs/switch-stopped-the-website-for-its-drain.md) for the whole drain. They now stop once it has converged, and the scribe goes on with its rounds while they do.

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from functools import partial
+from unittest import mock
 
 import pytest
 from steps import FILE, until, write
@@ -10,9 +11,11 @@ from steps import FILE, until, write
 from siteswitch.jobs import runner as runners
 from siteswitch.jobs.runner import Runner
 from siteswitch.operations import upgrade
+from siteswitch.protocol import election
 from siteswitch.protocol.levels import LEVEL
 from siteswitch.protocol.operations import Abort, Failover, Rehearse, Switch, Upgrade
 from siteswitch.runtime import clock
+from siteswitch.scribe import approach
 from siteswitch.site import introspection
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
@@ -46,15 +49,20 @@ class Job:
 
 
 class Jobs(list):
-    def __init__(self, world, sites=("east", "west"), stopping_s=2, dying_s=0):
-        self.loop, self.stopping_s, self.dying_s = world.loop, stopping_s, dying_s
+    def __init__(self, world, sites=("east", "west"), stopping_s=2, dying_s=0, name="worker", grace_s=GRACE_S):
+        self.loop, self.stopping_s, self.dying_s, self.runners = world.loop, stopping_s, dying_s, {}
         for site in sites:
-            runner = Runner(world.services[f"{site}-web-0"]._site, "worker", partial(Job, self, site), GRACE_S)
+            runner = Runner(world.services[f"{site}-web-0"]._site, name, partial(Job, self, site), grace_s)
+            self.runners[site] = runner
             world.loop.after(0, world.process(f"{site}-web-0"), runner.start)
 
     async def run_at(self, site):
         await until(lambda: any(job.site == site and job.end > self.loop.now for job in self))
         assert all(job.end < self[-1].start for job in self[:-1])
+
+    @property
+    def gap_s(self):
+        return self[-1].start - self[0].end
 
 
 async def switch(stopping_s, world, clients, faults, operator):
@@ -68,7 +76,8 @@ async def switch(stopping_s, world, clients, faults, operator):
     assert (moved.outcome, len(jobs), jobs[0].asked, jobs[0].end < fenced_at[0]) == ("done", 2, True, True)
     [step] = [step for step in moved.steps if step.name == "stop the jobs"]
     assert step.seconds == pytest.approx(min(stopping_s, GRACE_S), abs=0.6)
-    assert moved.write_pause_seconds < 1
+    assert moved.write_pause_seconds == pytest.approx(min(stopping_s, GRACE_S) + jobs.gap_s, abs=0.4)
+    assert jobs.gap_s < 2
 
 
 @pytest.mark.parametrize("stopping_s", [2, 1000])
@@ -76,20 +85,85 @@ def test_a_switch_waits_for_a_job_before_the_fence_and_no_longer_than_its_grace(
     assert run_script(partial(switch, stopping_s), Layout()).offences == []
 
 
-async def abort(how, world, clients, faults, operator):
-    await (jobs := Jobs(world)).run_at("east")
-    with faults.lagging("blobs", 60), contextlib.ExitStack() as stack:
+async def drain_for_long(level, world, clients, faults, operator):
+    await (website := Jobs(world, stopping_s=0)).run_at("east")
+    assert world.state().level == level
+    with faults.lagging("blobs", 75):
         await write(clients, FILE)
-        order = asyncio.create_task(operator.order(Switch("west", drain_timeout_s=3)))
-        await until(lambda: jobs[0].end < world.loop.now)
+        moved = await operator.order(Switch("west"), 200)
+    await website.run_at("west")
+    assert (moved.outcome, moved.seconds > 70, website.gap_s < 2) == ("done", True, True)
+    assert moved.write_pause_seconds == pytest.approx(website.gap_s, abs=0.4)
+
+
+@pytest.mark.parametrize("level", [1, LEVEL])
+def test_a_website_runs_until_the_drain_has_ended_and_its_gap_is_the_pause(monkeypatch, level):
+    monkeypatch.setattr(election, "LEVEL", level)
+    assert run_script(partial(drain_for_long, level), Layout()).offences == []
+
+
+async def stop_a_slow_worker_beside_a_website(max_pause_s, world, clients, faults, operator):
+    worker = Jobs(world, stopping_s=25, grace_s=30)
+    await (website := Jobs(world, stopping_s=0, name="website")).run_at("east")
+    await worker.run_at("east")
+    load = asyncio.create_task(clients.run())
+    moved = await operator.order(Switch("west", max_pause_s))
+    load.cancel()
+    assert (moved.outcome, website[-1].site) == (("done", "west") if max_pause_s == 60 else ("aborted", "east"))
+    assert len(website) == 2
+    assert moved.write_pause_seconds == pytest.approx(website.gap_s, abs=0.5)
+    assert website.gap_s < min(max_pause_s, 28)
+
+
+@pytest.mark.parametrize("max_pause_s", [5, 20, 60])
+def test_a_slow_worker_keeps_a_website_down_for_no_longer_than_the_limit(max_pause_s):
+    assert run_script(partial(stop_a_slow_worker_beside_a_website, max_pause_s), Layout()).offences == []
+
+
+async def stop_nothing(order, world, clients, faults, operator):
+    await (jobs := Jobs(world)).run_at("east")
+    with faults.lagging("blobs", 60 if order.max_pause_s == 60 else 0):
+        await write(clients, FILE)
+        moved = await operator.order(order)
+    assert (moved.outcome, moved.write_pause_seconds, jobs[0].asked) == ("aborted", 0, False)
+
+
+@pytest.mark.parametrize("order", [Switch("west", drain_timeout_s=20), Switch("west", max_pause_s=2)])
+def test_a_switch_that_cannot_fence_stops_no_job(order):
+    assert run_script(partial(stop_nothing, order), Layout()).offences == []
+
+
+async def stop_early(world, clients, faults, operator):
+    """The backlog stays large for as long as the job runs."""
+    await (jobs := Jobs(world)).run_at("east")
+    approach.is_backlog_small = lambda *_, **__: jobs[0].asked
+    moved = await operator.order(Switch("west", drain_timeout_s=30))
+    assert (moved.outcome, moved.seconds > 15, moved.write_pause_seconds < 5) == ("done", True, True)
+
+
+def test_jobs_are_stopped_before_the_drain_ends_if_it_cannot_end_beside_them():
+    assert run_script(stop_early, Layout()).offences == []
+
+
+async def abort(how, world, clients, faults, operator):
+    await (jobs := Jobs(world, stopping_s=0 if how == "its job does not start" else 2)).run_at("east")
+    order = asyncio.create_task(operator.order(Switch("west", max_pause_s=20)))
+    await until(lambda: jobs[0].asked)
+    with contextlib.ExitStack() as stack:
         if how == "the new site is lost":
             stack.enter_context(faults.stopped("west"))
+        elif how == "the drain takes too long":
+            stack.enter_context(faults.lagging("blobs", 60))
+            await write(clients, FILE)
+        else:
+            stack.enter_context(mock.patch.object(jobs.runners["west"], "_may_start", return_value=False))
+        await until(lambda: jobs[0].end < world.loop.now)
         await jobs.run_at("east")
-    await order
-    assert [job.site for job in jobs] == ["east", "east"]
+    assert (await order).outcome == "aborted"
+    assert ([job.site for job in jobs], jobs.gap_s < 20) == (["east", "east"], True)
 
 
-@pytest.mark.parametrize("how", ["the drain takes too long", "the new site is lost"])
+@pytest.mark.parametrize("how", ["the drain takes too long", "the new site is lost", "its job does not start"])
 def test_a_job_starts_again_after_a_switch_that_fails(how):
     assert run_script(partial(abort, how), Layout()).offences == []
 
@@ -127,11 +201,8 @@ def test_a_rehearsal_fails_if_no_job_would_take_over():
 
 
 async def abort_while_a_job_is_slow_to_stop(world, clients, faults, operator):
-    await (quick := Jobs(world, ["east"], stopping_s=0)).run_at("east")
-    slow = Jobs(world, [], stopping_s=60)
-    runner = Runner(world.services["east-web-0"]._site, "slow", partial(Job, slow, "east"), 60)
-    world.loop.after(0, world.process("east-web-0"), runner.start)
-    await slow.run_at("east")
+    await (quick := Jobs(world, stopping_s=0)).run_at("east")
+    await Jobs(world, stopping_s=60, name="slow", grace_s=60).run_at("east")
     order = asyncio.create_task(operator.order(Switch("west")))
     await until(lambda: quick[0].end < world.loop.now)
     assert (await operator.order(Abort())).outcome == "done"
@@ -144,9 +215,10 @@ async def lose_the_controller_during_the_drain(world, clients, faults, operator)
     with faults.lagging("blobs", 15):
         await write(clients, FILE)
         order = asyncio.create_task(operator.order(Switch("west")))
-        await until(lambda: jobs[0].end + 2 < world.loop.now)
+        await asyncio.sleep(5)
         world.kill("west-controller-0")
         await jobs.run_at("west")
+        assert (jobs[0].asked, jobs.gap_s < 2) == (True, True)
     world.start("west-controller-0")
     await order
     assert [job.site for job in jobs] == ["east", "west"]

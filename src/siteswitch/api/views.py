@@ -42,6 +42,8 @@ class Operation(Struct):
     revision: int
     unprotected_tables: list[str]
     site_silent: bool | msgspec.UnsetType = msgspec.UNSET
+    held_seconds: float | None = None
+    """For a switch, how long it held the largest writes back before its fence. That counts toward its limit."""
 
     @classmethod
     def of(cls, operation: operations.Operation) -> Self:
@@ -53,8 +55,8 @@ class Operation(Struct):
             order["version"] = operation.order.version and show(operation.order.version)
             order["expect_version"] = show(order["expect_version"]) if "expect_version" in order else None
         fields |= {name: order.pop(name) for name in ("type", "why", "dry_run")}
-        fields |= {"operation": fields.pop("id"), "order": order}
         fields["fired"] = bool(operation.armed_by)
+        fields |= {"operation": fields.pop("id"), "order": order, "held_seconds": operation.held_s}
         fields["started"] = datetime.fromtimestamp(operation.started, UTC)
         return cls(**{name: fields[name] for name in cls.__struct_fields__})
 

@@ -123,6 +123,8 @@ def operation(operation: Json) -> str:
         rows.append(("Writer", writer(operation)))
     if operation["write_pause_seconds"] is not None:
         rows.append((f"{expected}write pause", duration(operation["write_pause_seconds"])))
+    if operation.get("held_seconds"):
+        rows.append(("Large writes held", duration(operation["held_seconds"])))
     if operation["writes_open_seconds"] is not None:
         rows.append(("Writes open after", duration(operation["writes_open_seconds"])))
     if operation["counts"] or operation["complete"] is not None:

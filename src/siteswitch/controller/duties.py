@@ -3,17 +3,15 @@
 It follows from the operation's record, which is left as it is: only the other site knows how the operation ended.
 """
 
-import asyncio
 import copy
 import math
 
 from siteswitch.controller import hooks
 from siteswitch.operations.colleagues import Colleagues
-from siteswitch.operations.jobs import Jobs
+from siteswitch.operations.jobs import Jobs, under_way
 from siteswitch.operations.moves import await_scribe
 from siteswitch.operations.run import Run, notable, site_running
-from siteswitch.protocol.messages.moves import Inquire
-from siteswitch.protocol.operations import Operation, Rehearse, Switch
+from siteswitch.protocol.operations import STOP_JOBS, Operation, Rehearse, Switch
 from siteswitch.runtime import clock
 from siteswitch.site import Site
 
@@ -58,14 +56,10 @@ class Duties:
         return state is not None and operation.checked_after not in (None, state.operation)
 
     async def _keep_jobs_stopped(self) -> None:
-        """The scribes finish a switch without its controller. A job that started again would be killed unwarned."""
-        for operation in await self._unfinished() if self._jobs.at(self._site.name) else ():
-            if isinstance(operation.order, Switch) and await self._is_taking_the_writes(operation):
-                with self._jobs.stopped(self._site.name):
-                    while await self._is_taking_the_writes(operation):
-                        await asyncio.sleep(_AGAIN_S)
-
-    async def _is_taking_the_writes(self, switch: Operation) -> bool:
-        scribes = list(self._site.config.places[self._site.peer_name].scribes)
-        told = await self._site.journal.ask(Inquire(switch.id), _ASK_S, nodes=scribes)
-        return any(progress and not progress.outcome for progress in told.values())
+        """The scribes finish a switch without its controller. A job that ran on would be killed unwarned."""
+        site = self._site
+        for switch in await self._unfinished() if self._jobs.at(site.name) else ():
+            progress = isinstance(switch.order, Switch) and await under_way(site, switch.id, site.peer_name)
+            if progress and (STOP_JOBS in progress.steps or switch.has_step(STOP_JOBS)):
+                with self._jobs.stopped(site.name):
+                    await self._jobs.report_stop(site, switch.id, site.peer_name)

@@ -61,7 +61,8 @@ async def around(run: Run, perform: Callable[[Run], Awaitable[Ended]]) -> Ended:
     if rehearsed and failures and ending.outcome == "done":
         ending = Ended("needs_attention", ending.happened, _MEND)
     checks = {name for name, hook in run.site.config.hooks.items() if hook.health}
-    if ending.outcome == "done" and any(one.name in checks and not one.succeeded for one in run.operation.hooks):
+    is_judged = ending.outcome == "done" or (ending.outcome == "aborted" and run.jobs_stopped_at is not None)
+    if is_judged and any(one.name in checks and not one.succeeded for one in run.operation.hooks):
         ending = Ended("needs_attention", ending.happened, f"{_UNWELL} {ending.next_step}".strip())
     return Ended(ending.outcome, " ".join([ending.happened, *failures]), ending.next_step)
 
@@ -93,7 +94,7 @@ async def fire(run: Run, moments: tuple[Moment, ...], ending: Ended | None = Non
                 if hook.order == turn and when in hook.when and (name, when) not in ended:
                     operation.hooks.append(result := HookResult(name, when))
                     timeout_s = min(hook.timeout_s, max(deadline - clock.now(), 0))
-                    group.create_task(_call(run.site.config, hook, _event(run, when, ending), result, timeout_s))
+                    group.create_task(_call(run, hook, _event(run, when, ending), result, timeout_s))
                     run.touch()
     return not _failures(run, moments)
 
@@ -119,7 +120,7 @@ def _event(run: Run, when: Moment, ending: Ended | None) -> bytes:
     return msgspec.json.encode({"format": 1, **event, **outcome, "writer": writer, "epoch": epoch})
 
 
-async def _call(config: Config, hook: Hook, event: bytes, result: HookResult, timeout_s: float) -> None:
+async def _call(run: Run, hook: Hook, event: bytes, result: HookResult, timeout_s: float) -> None:
     started = clock.now()
     try:
         async with asyncio.timeout(timeout_s):
@@ -128,7 +129,7 @@ async def _call(config: Config, hook: Hook, event: bytes, result: HookResult, ti
             elif hook.health:
                 ending = await _await_health(hook, msgspec.json.decode(event)["writer"], result)
             else:
-                ending = await _execute(hook.command, event, timeout_s, environment_without(config))
+                ending = await _execute(hook.command, event, timeout_s, environment_without(run.site.config))
     except TimeoutError:
         ending = False, f"it did not end within {round(timeout_s, 2):g} s"
         if hook.health and result.detail:
@@ -139,6 +140,8 @@ async def _call(config: Config, hook: Hook, event: bytes, result: HookResult, ti
         ending = False, str(error)
     result.succeeded, result.detail = ending
     result.seconds = clock.now() - started
+    if hook.health and result.seconds >= _HEALTH_AGAIN_S:  # One that passes at once may have been able to for long.
+        run.count_job_pause()
 
 
 async def _post(url: str, event: bytes) -> tuple[bool, str]:

@@ -78,7 +78,7 @@ class Firing:
             gate: Gate = "wait" if is_waiting else "open"
             return Seize(run.operation.id, (), None, seen_step, begun, arming=self._arming, gate=gate)
 
-        async def at_gate() -> None:
+        async def at_gate(_step: str) -> None:
             self._begin_hooks()
 
         try:

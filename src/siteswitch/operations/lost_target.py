@@ -10,7 +10,7 @@ from siteswitch.operations.run import Ended, Run
 from siteswitch.operations.status.survey import Survey
 from siteswitch.protocol.messages.moves import Inquire
 from siteswitch.protocol.moves import MAX_PAUSE_S, Checked, trial_s, way_back_of
-from siteswitch.protocol.operations import FENCE, HOLD, Operation
+from siteswitch.protocol.operations import FENCE, HOLD, STOP_JOBS, Operation
 from siteswitch.runtime import clock
 from siteswitch.site import Site
 
@@ -64,7 +64,7 @@ async def try_writes(run: Run, survey: Survey) -> str | None:
 
 def _down_s(run: Run) -> float:
     """At most for so long, by the record that the other site's controller has left."""
-    steps = dropwhile(lambda step: step.name not in (HOLD, FENCE), run.refresh().steps)
+    steps = dropwhile(lambda step: step.name not in (STOP_JOBS, HOLD, FENCE), run.refresh().steps)
     return sum(step.seconds for step in steps) + (run.operation.held_s or 0) + (run.left_for_s() or 0)
 
 
@@ -73,6 +73,8 @@ async def end(run: Run, fire: Fire) -> Ended:
     site, switch = run.site, run.operation
     if switch.trial_failure is None:
         await fire(run, ("resume",))
+        if switch.has_step(STOP_JOBS):
+            switch.write_pause_seconds = _down_s(run)
         return Ended("aborted", f"The switch was aborted: {site.peer_name} stopped answering.", "See `status`.")
 
     async def go_back() -> Ended:

@@ -96,7 +96,7 @@ async def follow(
     run: Run,
     call: Callable[[str, bool], Call[Progress]],
     patience_s: float,
-    at_gate: Callable[[], Awaitable[None]] | None = None,
+    at_gate: Callable[[str], Awaitable[None]] | None = None,
 ) -> Progress | None:
     """The move's end; or the last word of it, if the scribe falls silent or takes too long."""
     scribe, progress = await _choose_scribe(run), None
@@ -122,8 +122,8 @@ async def follow(
         run.wait_for(progress.waiting_for and f"{run.site.name}'s {progress.waiting_for}")
         if progress.outcome:
             break
-        if at_gate and progress.step in (operations.HOLD, operations.HOOKS):
-            await at_gate()
+        if at_gate and progress.step in (operations.STOP_JOBS, operations.HOLD, operations.HOOKS):
+            await at_gate(progress.step)
             heard_at = clock.now()
         if progress.step == operations.OPEN and run.refresh().steps[-1].seconds > MAX_PAUSE_S / 2:
             break

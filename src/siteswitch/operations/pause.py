@@ -1,12 +1,14 @@
-"""The operator's `pause` and `resume` hooks, which hold requests from the end of a switch's drain until writes open."""
+"""What a switch has its controller do when it has drained: stop the jobs, and run the hooks that hold requests."""
 
 import asyncio
 import contextlib
 from itertools import dropwhile
 from typing import Protocol
 
+from siteswitch.operations.jobs import JobPause
 from siteswitch.operations.run import Run
 from siteswitch.protocol.messages.moves import Gate, Inherit
+from siteswitch.protocol.moves import LONGEST_HANDOFF_S
 from siteswitch.protocol.operations import HOLD, Moment, Switch
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
@@ -18,11 +20,14 @@ class Fire(Protocol):
 
 
 class Pause:
-    def __init__(self, run: Run, order: Switch, fire: Fire) -> None:
-        self._run, self._order, self._fire = run, order, fire
+    def __init__(self, run: Run, order: Switch, fire: Fire, jobs: JobPause) -> None:
+        self._run, self._order, self._fire, self._jobs = run, order, fire, jobs
         moments = {when for hook in run.site.config.hooks.values() if "switch" in hook.operations for when in hook.when}
         self._hooked = bool(moments & {"pause", "resume"}) and not run.operation.part_of
-        self._gate: Gate = "wait" if self._hooked else "open"
+        # A scribe of release 0.7.0 knows nothing of jobs, and waits for them only at its gate.
+        state = run.site.journal.state_if_known()
+        jobs_at_gate = self._has_jobs and state is not None and state.level < 2
+        self._gate: Gate = "wait" if self._hooked or jobs_at_gate else "open"
         self._began: float | None = None
         self._releasing: asyncio.Task[None] | None = None
         held = [step.seconds for step in dropwhile(lambda step: step.name != HOLD, run.refresh().steps)]
@@ -30,10 +35,22 @@ class Pause:
             self._began = clock.now() - (run.left_for_s() or 0) - sum(held)  # An earlier controller left them held.
 
     def call(self, seen_step: str, begun: bool) -> Inherit:
-        return Inherit(self._run.operation.id, self._order, seen_step, begun, self._gate)
+        return Inherit(self._run.operation.id, self._order, seen_step, begun, self._gate, self._has_jobs)
 
-    async def begin(self) -> None:
-        if self._gate == "wait":
+    @property
+    def _has_jobs(self) -> bool:
+        """A way back waits for none, since writes are down."""
+        return self._jobs.has_jobs and not self._run.operation.part_of
+
+    async def begin(self, step: str) -> None:
+        self._jobs.stop()
+        if step != HOLD or self._gate != "wait":
+            return
+        if not await self._jobs.await_stop(min(self._order.max_pause_s / 2, LONGEST_HANDOFF_S)):
+            return  # The scribe gives up by itself.
+        if not self._hooked:
+            self._gate = "open"
+        else:
             self._began = clock.now() if self._began is None else self._began
             with contextlib.suppress(*FAULTS):
                 await self._run.save()  # So that a successor counts the hold.

@@ -49,6 +49,7 @@ class Run:
         self._left_at = -math.inf if operation.tended_s is None else operation.tended_s
         self.holder = operation if operation.revision or operation.order.dry_run else None
         """The record that has this id in the casebook, once that is known: this one, or another copy's."""
+        self.jobs_stopped_at: float | None = None
         self.changed = Signal()
         self._started = clock.now() - operation.seconds
         self._step_started = clock.now() - (operation.steps[-1].seconds if operation.steps else 0)
@@ -96,6 +97,12 @@ class Run:
         """Stop the last step's clock, for an operation whose own work is over."""
         self.refresh()
         self._step_closed = True
+
+    def count_job_pause(self) -> None:
+        """The application has been down until now, if this switch has stopped its jobs."""
+        if self.jobs_stopped_at is not None:
+            operation = self.operation
+            operation.write_pause_seconds = max(operation.write_pause_seconds or 0, clock.now() - self.jobs_stopped_at)
 
     def touch(self) -> None:
         self.operation.revision += 1

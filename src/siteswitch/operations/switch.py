@@ -2,11 +2,12 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
-from contextlib import AsyncExitStack, ExitStack, suppress
+from contextlib import AsyncExitStack, suppress
 from functools import partial
 
 from siteswitch.network.calls import Unreachable
 from siteswitch.operations import trial, way_back
+from siteswitch.operations.jobs import JobPause
 from siteswitch.operations.moves import await_scribe, expect_epoch, follow, start_over_if_unbegun
 from siteswitch.operations.pause import Fire, Pause
 from siteswitch.operations.run import Ended, Run, counted
@@ -16,7 +17,7 @@ from siteswitch.protocol import cases, operations
 from siteswitch.protocol.journal import DURABLE, State, Store
 from siteswitch.protocol.messages.controllers import Sync
 from siteswitch.protocol.messages.moves import Inquire, Progress
-from siteswitch.protocol.moves import MAX_PAUSE_S, Checked, release_s, trial_s, way_back_of
+from siteswitch.protocol.moves import FIRST_WRITE_S, JOB_START_S, MAX_PAUSE_S, Checked, release_s, trial_s, way_back_of
 from siteswitch.protocol.steps.switch import TABLE, Seen, Step, has_fenced, is_scribe_lost, may_start_way_back
 from siteswitch.runtime import clock
 from siteswitch.runtime.retry import persist
@@ -37,7 +38,8 @@ class _Switching:
     ) -> None:
         self._run, self._site, self._operation, self._order = run, run.site, run.operation, order
         self._observer, self._fire, self._finally = observer, fire, finally_
-        self._jobs_stopped = finally_.enter_context(ExitStack())
+        self._jobs = JobPause(run, observer.jobs)
+        finally_.callback(self._jobs.release)
         self._allowed_s = min(order.max_pause_s, MAX_PAUSE_S)
         self._unattended_s: float | None = 0
         """How long it had no controller. None if it has lapsed."""
@@ -55,7 +57,6 @@ class _Switching:
             Step.TRY_THE_SITE: self._try_the_site,
             Step.PREDICT: self._predict,
             Step.RECORD: self._record,
-            Step.STOP_JOBS: self._stop_jobs,
             Step.HAND_OVER: self._hand_over,
             Step.WAIT_FOR_WRITES: self._wait_for_writes,
             Step.RELEASE: self._release,
@@ -119,19 +120,17 @@ class _Switching:
         # Should this site be lost, the other ends the switch.
         self._site.tasks.spawn(self._run.colleagues.call_peer(Sync(), 5))
 
-    async def _stop_jobs(self) -> None:
-        jobs, old = self._observer.jobs, self._site.peer_name
-        self._jobs_stopped.enter_context(jobs.stopped(old))
-        if not (self._run.resumed or self._operation.part_of):  # During a way back, writes are down.
-            await jobs.await_stop(self._run, old)
-
     async def _hand_over(self) -> None:
         """The scribe drains, has the old site fenced, drains the rest and opens the epoch: see `scribe/handoff.py`."""
         run, operation, timeout_s = self._run, self._operation, self._order.drain_timeout_s
         order = operations.Switch(self._order.to, self._allowed_s, timeout_s, operation.checked_in)
-        self._pause = pause = Pause(run, order, self._fire)
+        self._pause = pause = Pause(run, order, self._fire, self._jobs)
+        if operation.part_of:
+            self._jobs.stop()
         self._finally.push_async_callback(pause.end)
         self._progress = progress = await follow(run, pause.call, timeout_s + self._allowed_s, pause.begin)
+        if progress:
+            self._jobs.note(progress)
         if progress and progress.outcome == "done":
             operation.write_pause_seconds, operation.held_s = progress.pause_s or 0, progress.held_s
             await self._site.journal.survey()
@@ -156,9 +155,9 @@ class _Switching:
 
     async def _release(self) -> None:
         assert self._pause
+        self._jobs.release()
         used_s = max(self._used_s, self._pause.seconds) + (self._unattended_s or 0)
         await self._pause.release(release_s(used_s) if self.observe().moved_here else None)
-        self._jobs_stopped.close()
 
     @property
     def _paused_s(self) -> float:
@@ -171,14 +170,19 @@ class _Switching:
 
     @property
     def _used_s(self) -> float:
-        return self._paused_s + self._tried_s
+        return max(self._paused_s + self._tried_s, self._jobs.seconds)
 
     async def _try_writes(self) -> Ended | None:
-        patience_s = trial_s(self._used_s + (self._unattended_s or 0), self._allowed_s - self._paused_s)
+        site, used_s = self._site, self._used_s + (self._unattended_s or 0)
+        patience_s = trial_s(used_s, self._allowed_s - self._paused_s)
         self._run.step(operations.TRY)
-        if not (failure := await trial.after_switch(self._site, self._observer.survey, self._operation.id, patience_s)):
+        unwritten, unstarted = await asyncio.gather(
+            trial.after_switch(site, self._observer.survey, self._operation.id, patience_s),
+            self._jobs.await_start(site.name, trial_s(used_s, MAX_PAUSE_S)),
+        )
+        if not (unwritten or (unstarted and self.observe().moved_here)):
             return self._ended
-        self._operation.trial_failure = failure
+        self._operation.trial_failure = unwritten or unstarted
         return None
 
     async def _go_back(self) -> Ended:
@@ -186,13 +190,21 @@ class _Switching:
         ending = await way_back.go_back(self._run, self._used_s, start=may_start_way_back(operation, self.observe()))
         down_s = before_s + self._tried_s + (self._unattended_s or 0)
         operation.write_pause_seconds = max(operation.write_pause_seconds or 0, down_s)
+        return await self._once_the_jobs_are_back(ending)
+
+    async def _once_the_jobs_are_back(self, ending: Ended) -> Ended:
+        """A switch has aborted cleanly only once the old site's application runs again."""
+        if ending.outcome != "aborted" or self._run.jobs_stopped_at is None:
+            return ending
+        if failure := await self._jobs.await_start(self._site.peer_name, FIRST_WRITE_S):
+            return Ended("needs_attention", f"{ending.happened} {failure}", "See `status`, and the log of its `run`.")
         return ending
 
     async def _give_up(self) -> Ended:
         return way_back.stuck(self._run, self._operation.trial_failure or "")
 
     async def _end(self) -> Ended | None:
-        return self._ended
+        return self._ended and await self._once_the_jobs_are_back(self._ended)
 
 
 async def _as_the_first(run: Run, observer: Observer) -> Ended | None:
@@ -293,6 +305,8 @@ async def _predict_pause(run: Run, order: operations.Switch, observer: Observer)
     run.operation.write_pause_seconds = pause_s = round_trips * run.site.journal.round_trip_s + (
         behind_s if behind_s > 1 else 0
     )
+    if observer.jobs.at(run.site.peer_name):  # How long they take to stop is not known.
+        run.operation.write_pause_seconds = pause_s = pause_s + JOB_START_S
     if behind_s > 1:
         keys = counted(lags[store].behind_keys or 0, "key")
         lag = f"{order.to} is not caught up: {store} is {keys} and {behind_s:.1f} s behind."
@@ -303,4 +317,5 @@ async def _predict_pause(run: Run, order: operations.Switch, observer: Observer)
     if order.max_pause_s < (least_s := _LEAST_ROUND_TRIPS * run.site.journal.round_trip_s):
         why = f"A pause of {order.max_pause_s:g} s is too short to cross the link and, if need be, go back."
         return Ended("refused", why, f"Allow more than {least_s:.2f} s, or the switch would abort.")
-    return Ended("done", f"{order.to} is caught up. A switch would pause writes for about {pause_s:.2f} s.")
+    jobs = ", and for as long as the jobs take to stop" if observer.jobs.at(run.site.peer_name) else ""
+    return Ended("done", f"{order.to} is caught up. A switch would pause writes for about {pause_s:.2f} s{jobs}.")

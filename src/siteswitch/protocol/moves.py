@@ -22,6 +22,8 @@ MAX_PAUSE_S = 60.0
 FIRST_WRITE_S = 10.0
 SETTLING_S = 3.0
 """A store or a guard that has just been started gets this long."""
+JOB_START_S = 1.5
+"""From the moment at which a site may run its jobs until they have started."""
 _TURNING_S = 1.5
 """For the way back's own check."""
 _LEAST_WAY_BACK_S = 10.0
@@ -105,6 +107,11 @@ def is_backlog_small(versions_behind: int, left: Mapping[Copied, Left], *, patie
     files_near = files.seconds is not None and (files.seconds <= SHORT_S or files.bytes < (cells - 1) * _FEW_FILE_BYTES)
     few_bytes = sum(one.bytes for one in left.values()) < shares * _FEW_BYTES
     return (files_near or not patient) and versions_behind < shares * _FEW_VERSIONS and few_bytes
+
+
+def is_held_up_by_writes(left: Mapping[Copied, Left], budget_s: float) -> bool:
+    """Whether the backlog would be gone within the budget if no more were written. Not so at a stalled store."""
+    return bool(left) and all(one.seconds is not None and _MARGIN * one.seconds < budget_s for one in left.values())
 
 
 @dataclass(frozen=True)

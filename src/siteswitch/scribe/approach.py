@@ -11,8 +11,8 @@ from siteswitch.protocol.journal import DURABLE, Hold, State, whole_through
 from siteswitch.protocol.messages.auditors import StandAside
 from siteswitch.protocol.messages.moves import Inquire, Prepare, Prepared
 from siteswitch.protocol.messages.transfers import Copied, Left
-from siteswitch.protocol.moves import HUNG_S, Approach, Round, is_backlog_small
-from siteswitch.protocol.operations import Switch
+from siteswitch.protocol.moves import HUNG_S, JOB_START_S, Approach, Round, is_backlog_small, is_held_up_by_writes
+from siteswitch.protocol.operations import STOP_JOBS, Switch
 from siteswitch.protocol.versions import sequence_of
 from siteswitch.replication.progress import what_is_left
 from siteswitch.runtime import clock
@@ -55,11 +55,17 @@ class Approaching:
         self._told: Hold = {}
         self._in_rounds = False
         self._obstacle, self._lent_until = "", 0.0
+        self._stopped_at: float | None = None
+        """When it asked for the jobs to be stopped. A job may be the website, so the pause runs from then."""
         self.drain = SiteDrain(site, move.progress.operation, tasks)
 
     @property
     def budget_left_s(self) -> float:
-        return self._budget_s() - self.held_s
+        return self._budget_s() - max(self.held_s, 0 if self._stopped_at is None else self.stopped_s + JOB_START_S)
+
+    @property
+    def stopped_s(self) -> float:
+        return 0 if self._stopped_at is None else clock.now() - self._stopped_at
 
     @property
     def held_s(self) -> float:
@@ -102,9 +108,21 @@ class Approaching:
         unheard_s = tip.silent_s + (tip.elapsed_ms - state.sites[state.writer].reported_ms) / 1000
         if min(unheard_s, self._waited_s) > HUNG_S:
             raise GaveUp(f"{state.writer}'s database has not been heard from for {HUNG_S:g} s")
-        if self._waited_s > (timeout_s := self._order.drain_timeout_s):
-            late = f"{self.drain.laggards or 'the stores'} did not catch up within {timeout_s:g} s"
-            raise GaveUp(self._obstacle or late)
+        late = f"{self.drain.laggards or 'the stores'} did not catch up"
+        if self._stopped_at is not None:
+            if self.budget_left_s < 2 * self._site.journal.round_trip_s:
+                why = (self._obstacle or late) if self._move.jobs_stopped else "the jobs did not stop"
+                raise GaveUp(f"{why} within the allowed pause")
+        elif self._waited_s > (timeout_s := self._order.drain_timeout_s):
+            raise GaveUp(self._obstacle or f"{late} within {timeout_s:g} s")
+
+    def _stop_jobs(self) -> None:
+        """The controllers do that when they see the step."""
+        if self._move.has_jobs and self._stopped_at is None:
+            if self._budget_s() - JOB_START_S < 4 * self._site.journal.round_trip_s:
+                raise GaveUp(f"a pause of {self._order.max_pause_s:g} s is too short to stop the jobs and start them")
+            self._stopped_at = clock.now()
+            self._move.step(STOP_JOBS)
 
     async def _let_followers_catch_up(self) -> None:
         site, best, moved_at = self._site, 0, clock.now()
@@ -116,11 +134,14 @@ class Approaching:
             behind = self._move.progress.behind = sequence_of(tip.last) - sequence_of(mark)
             self._move.progress.waiting_for = min(DURABLE, key=lambda store: here.marks.get(store, 0))
             patient = self._waited_s < min(HUNG_S, self._order.drain_timeout_s / 4) or bool(self._told)
-            small = is_backlog_small(behind, await self._left(), patient=patient, cells=len(site.stores.cells))
+            small = is_backlog_small(behind, left := await self._left(), patient=patient, cells=len(site.stores.cells))
             watched = self._is_watched()
             stuck = clock.now() - moved_at > (HUNG_S if watched else _UNWATCHED_S)
             if (small or stuck) and (mark >= tip.start or not watched):
                 return
+            is_losing = self._waited_s > self._order.drain_timeout_s / 2
+            if is_losing and is_held_up_by_writes(left, self._budget_s() - JOB_START_S):
+                self._stop_jobs()  # Their writes may be what keeps the backlog from shrinking.
             await asyncio.sleep(_ASK_S / 2)
 
     def _is_watched(self) -> bool:
@@ -139,11 +160,17 @@ class Approaching:
             if (hopeless_rounds := hopeless_rounds + 1 if self._budget_s() < 2 * round_trip_s else 0) == 3:
                 allowed_s = self._order.max_pause_s
                 raise GaveUp(f"a pause of {allowed_s:g} s is too short to cross the link and, if need be, go back")
-            if approach.may_fence(last, self._waited_s, self.budget_left_s, round_trip_s) and not self._obstacle:
+            # With the jobs stopped, waiting for a better moment would only lengthen the pause.
+            waited_s = self._waited_s if self._stopped_at is None else self._order.drain_timeout_s
+            has_drained = approach.may_fence(last, waited_s, self.budget_left_s, round_trip_s) and not self._obstacle
+            if has_drained:
+                self._stop_jobs()
+            if has_drained and (self._move.jobs_stopped or not self._move.has_jobs):
                 if not prepared:  # The old site's scribe missed this round, and must answer before it is told to fence.
                     await site.network.call(site.journal.state.scribe, Inquire(""), _PREPARE_S)
                 may_hold = prepared and self._longest_hold_s() > 2 * last.seconds
-                if not may_hold or approach.is_long or approach.is_late or self._holds.cover(began_s, self._waited_s):
+                is_late = approach.is_late and (self._stopped_at is None or self.budget_left_s < _PREPARE_S)
+                if not may_hold or approach.is_long or is_late or self._holds.cover(began_s, self._waited_s):
                     return self._explain()
                 self._holds.hold_large_writes(self._waited_s)
             self._check()

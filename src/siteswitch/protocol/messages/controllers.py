@@ -40,3 +40,8 @@ class JobCheckIn(Call[bool]):
     """It has asked its job to stop, and starts none."""
     level: int = 1
     """Its release's. See `protocol/levels.py`."""
+
+    @property
+    def program(self) -> str:
+        """The rest of its name says where it runs."""
+        return self.name.rsplit(" on ", 1)[0]

@@ -24,6 +24,8 @@ class Progress(Struct):
     """The stores that hold up a drain."""
     held_s: float = 0
     """For how long some writes had been held back by the time of the fence."""
+    stopped_s: float = 0
+    """How long before the fence, or before it gave up, it asked for the jobs to be stopped."""
 
     @property
     def step(self) -> str:
@@ -43,6 +45,8 @@ class Inherit(Call[Progress]):
     begun: bool = False
     """It may have begun already, so a scribe that has restarted must not begin it again."""
     gate: Gate = "open"
+    has_jobs: bool = False
+    """Once it has drained, the scribe asks for the old site's jobs to be stopped, and drains on until they have."""
 
 
 class Practise(Call[Progress]):
@@ -73,6 +77,8 @@ class Inquire(Call[Progress | None]):
 
     operation: str
     cancel: bool = False
+    jobs_stopped: bool = False
+    """Tells a switch that the old site's jobs have stopped."""
 
 
 class Amount(Struct, frozen=True, array_like=True):

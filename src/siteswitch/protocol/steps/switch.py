@@ -15,7 +15,6 @@ class Step(Enum):
     TRY_THE_SITE = auto()
     PREDICT = auto()
     RECORD = auto()
-    STOP_JOBS = auto()
     HAND_OVER = auto()
     WAIT_FOR_WRITES = auto()
     RELEASE = auto()
@@ -70,8 +69,7 @@ TABLE: Table[Step, Seen] = Table(
         Rule((Step.CHECK,), Step.TRY_THE_SITE),
         Rule((Step.TRY_THE_SITE,), Step.PREDICT, lambda record, _: record.order.dry_run),
         Rule((Step.TRY_THE_SITE,), Step.RECORD),
-        Rule((Step.RECORD, Step.TAKE_OVER), Step.STOP_JOBS),
-        Rule((Step.STOP_JOBS,), Step.HAND_OVER),
+        Rule((Step.RECORD, Step.TAKE_OVER), Step.HAND_OVER),
         Rule((Step.HAND_OVER,), Step.WAIT_FOR_WRITES, _writes_may_be_down),
         Rule((Step.HAND_OVER, Step.WAIT_FOR_WRITES), Step.RELEASE),
         Rule((Step.RELEASE,), Step.AWAIT_THE_FIRST, lambda record, seen: seen.done and not record.part_of),
