@@ -191,6 +191,8 @@ def _objection(whole: RequestTransaction, status: int, *, ended: bool = False) -
     if error := whole.raised:
         is_own_page = refuses if status >= 400 else whole.is_safe and not outcome.failed_write
         return None if is_own_page and not outcome.took_effect and not isinstance(error, WrongSite) else error
+    if whole.lacked and status < 400 and not outcome.took_effect:
+        return whole.lacked
     if whole.is_safe or not ended:
         return None
     if refuses and outcome.committed and whole.broke_late:

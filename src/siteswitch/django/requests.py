@@ -38,6 +38,8 @@ class RequestTransaction:
         self.outcome, self.is_safe = outcome, request.method in _SAFE_METHODS
         self.raised: GuardError | None = None
         """An error of the guard that the view, or a middleware, did not catch."""
+        self.lacked: Unavailable | None = None
+        """Why a file that its page needs could not be read."""
         self.rolled_back = False
         """The view's work is undone."""
         self.view_raised = False

@@ -3,12 +3,13 @@
 import contextlib
 import io
 import tempfile
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from functools import partial
 from gzip import GzipFile
-from typing import Any, TypeVar
+from typing import Any, Self, TypeVar
 
+from django.core.exceptions import ImproperlyConfigured
 from django.core.files import File, storage
 from django.urls import reverse
 from django.utils.deconstruct import deconstructible
@@ -28,6 +29,7 @@ from siteswitch.guard import (
     Overtaken,
     Payload,
     SyncGuard,
+    Unavailable,
 )
 from siteswitch.payload import CHUNK_BYTES
 from siteswitch.protocol.journal import Fate
@@ -55,6 +57,34 @@ def _missing(why: str) -> Missing:
         return Missing(why)
     scope.forbid_caching()
     return _Unreadable(why)
+
+
+@contextlib.contextmanager
+def _needed_by_the_page() -> Iterator[None]:
+    """A page that lacks a file is unavailable, whoever catches the error. The operators of a template's `if` do."""
+    try:
+        yield
+    except Unavailable as error:
+        (scope := current()).forbid_caching()
+        if scope.request and scope.request.is_safe and not scope.lists_files:
+            scope.request.lacked = error
+        raise
+
+
+class _Fetched(File):  # type: ignore[type-arg]
+    """Django would reopen a closed file by its name, on this machine's own disk."""
+
+    def __init__(self, name: str, mode: str, fetch: Callable[[str], tuple[Any, int]]) -> None:
+        file, self.size = fetch(mode)
+        super().__init__(file, name)
+        self._fetch, self.mode = fetch, mode
+
+    def open(self, mode: str | None = None, *_: Any, **__: Any) -> Self:
+        if self.closed:
+            self.file, self.size = self._fetch(mode or self.mode)
+            self.mode = mode or self.mode
+        self.seek(0)
+        return self
 
 
 def _is_writer() -> bool:
@@ -170,16 +200,19 @@ class Storage(storage.Storage):
         return not _stays_taken(key)
 
     def _open(self, name: str, mode: str = "rb") -> "File[Any]":
+        return _Fetched(name, mode, partial(self._contents, name))
+
+    @_needed_by_the_page()
+    def _contents(self, name: str, mode: str) -> tuple[Any, int]:
         if set(mode) - set("rbt"):
             raise ValueError("A stored file cannot be changed in place. Save it again.")
         file, headers = self._found(self.fetch, name)
         if self.gzip and headers.get("Content-Encoding") == "gzip":
             with file, GzipFile(mode="rb", fileobj=file) as unpacked:
                 file = _spool(iter(lambda: unpacked.read(CHUNK_BYTES), b""))
-        opened = File(file if "b" in mode else io.TextIOWrapper(file, encoding="utf-8"), name)
-        opened.size = file.seek(0, io.SEEK_END)
+        size = file.seek(0, io.SEEK_END)
         file.seek(0)
-        return opened
+        return file if "b" in mode else io.TextIOWrapper(file, encoding="utf-8"), size
 
     def fetch(self, name: str) -> tuple[Any, dict[str, str]]:
         """The stored bytes, and the headers that they had in an adopted bucket."""
@@ -196,6 +229,7 @@ class Storage(storage.Storage):
 
     def _save(self, name: str, content: "File[Any]") -> str:
         expect_first_run()
+        self._expect_its_own_terms()
         body = Payload.collect(chunk.encode() if isinstance(chunk, str) else chunk for chunk in content.chunks())
         change = self._change(name)
         if change and change.body is None and _defer(Change(change.key, change.version, change.earlier, body)):
@@ -268,6 +302,7 @@ class Storage(storage.Storage):
             current().forbid_caching()  # Its name is still taken, but it may turn out never to have existed.
         return True
 
+    @_needed_by_the_page()
     def size(self, name: str) -> int:
         return self._found(self._size, name)
 
@@ -277,13 +312,23 @@ class Storage(storage.Storage):
             return change.read().size
         return self._read(guard().size, name)
 
+    @_needed_by_the_page()
     def url(self, name: str | None) -> str:
         """So that a page is unavailable while a file that it links to is. A deleted file is just a dead link."""
         assert name
+        self._expect_its_own_terms()
         with contextlib.suppress(FileNotFoundError, _Unreadable):
             self._size(name)
         path = reverse("siteswitch-file", args=[self.kind, name])
         return path + signatures.query_for(self.kind, name, self.url_seconds, usual_seconds(self.kind))
+
+    def _expect_its_own_terms(self) -> None:
+        """The view that serves files knows only `STORAGES`, and asks no signature of a kind that is public there."""
+        if self.url_seconds is not None and usual_seconds(self.kind) is None:
+            raise ImproperlyConfigured(
+                f"STORAGES makes every file of the kind {self.kind} public, so this storage cannot keep one private. "
+                "List it in STORAGES too, or give it a kind of its own, or `url_seconds=None`."
+            )
 
 
 def usual_seconds(kind: str) -> int | None:
