@@ -10,11 +10,13 @@ import pytest
 MODELS = Path(__file__).parents[2] / "model"
 SOUND = [("epochs",), ("epochs", "WIPE"), ("epochs", "ALONE"), ("epochs", "SNAPSHOT"), ("leases",), ("takeover",)]
 SOUND += [("carried",), ("carried", "KEYED=0"), ("carried", "UPLOADS", "FAILOVERS=1")]
-SOUND += [("bars",), ("readers",)]
+SOUND += [("appends",), ("bars",), ("readers",)]
 SOUND += [("armed",), ("drain",)]
 SOUND += [("tables",), *(("tables", more, "TROUBLES=1") for more in ("DELETES", "SCHEMA", "INCOMPLETE"))]
 SOUND += [("seats", "PUT", "TERMS=2"), ("seats", "DELETE", "TERMS=2", "CHANGES=2", "WITNESS")]
 BROKEN = [
+    ("appends", "LATE_WORD_COUNTS"),
+    ("appends", "RESENT_BY_THE_CLOCK"),
     ("drain", "FAILED_COPY_NOT_PROBED"),
     ("drain", "DONE_WHILE_PROBING"),
     ("drain", "SILENT_LOOK_PASSES"),

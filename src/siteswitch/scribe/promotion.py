@@ -105,7 +105,7 @@ class Promotions:
             await settle(site, term, [intent for intent in old if share.has(intent.key)])
         # An earlier attempt's losses lie beyond the opening, and no longer look missing.
         tried = self._failover.stayed or self.obstacles[cell] or term.safe < term.state.opened
-        task = Promote(term.state, await term.make_all_safe() if tried else term.safe)
+        task = Promote(term.state, await term.make_all_safe(patient=True) if tried else term.safe)
         tally = await self._workers.do(share, task, lambda _: None, attempt)
         await pass_over_caches(site, term, tally.failed_caches)
 

@@ -117,7 +117,7 @@ class Placer:
             term.carry(call.version, call.index, call.sealed)
         elif not await self._ask(_Candidate(call.placement, record)):
             return 0
-        return await term.make_all_safe(_WAIT_S)
+        return await term.make_all_safe(_WAIT_S, patient=True)
 
     async def _conclude(self, call: Conclude) -> Version:
         term = self._term

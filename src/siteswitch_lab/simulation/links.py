@@ -2,7 +2,9 @@
 
 import asyncio
 import functools
+import math
 import random
+from collections import Counter
 from collections.abc import Callable
 from typing import Any, TypeVar, cast
 
@@ -31,6 +33,10 @@ class Links:
         """The chance that a message is lost, and likewise that it is duplicated, or held up and overtaken."""
         self.disturbed_until: dict[str, float] = {}
         """For each place, when chance last took one of its messages, or when one that was held up arrives."""
+        self.bytes_per_s = 0.0
+        """Unless it is 0, all calls from one place to another wait in one queue of this speed."""
+        self.bytes_sent = Counter[tuple[str, str]]()
+        self._free_at: dict[tuple[str, str], float] = {}
         self._held: list[Callable[[], None]] = []
         self._last_arrival: dict[tuple[Process, Process], float] = {}
 
@@ -44,6 +50,7 @@ class Links:
         seconds = _LOCAL_SECONDS * (1 + 3 * draw())
         if source.place != target.place:
             seconds += self._one_way_seconds * (1 + draw() / 10)
+            seconds += self._queue(source.place, target.place, sum(len(one) for one in args if isinstance(one, bytes)))
         if self.roughness and (luck := draw() / self.roughness) < 3:
             late = seconds + 3 * draw() ** 3 if luck > 1 else 0
             if late:
@@ -55,6 +62,20 @@ class Links:
         pair = source, target
         arrival = self._last_arrival[pair] = max(loop.now + seconds, self._last_arrival.get(pair, 0) + 1e-7)
         loop.after(arrival - loop.now, target, deliver, *args)
+
+    def _queue(self, source: str, target: str, size: int) -> float:
+        """The seconds until a message of that size has left."""
+        self.bytes_sent[source, target] += size
+        if not self.bytes_per_s:
+            return 0
+        now = self._loop.now
+        self._free_at[source, target] = max(now, self._free_at.get((source, target), 0)) + size / self.bytes_per_s
+        return self._free_at[source, target] - now
+
+    def is_crossing(self, one: str, other: str) -> bool:
+        """Whether a thin link between these places has lately been delivering, either way."""
+        free_at = max(self._free_at.get(pair, -math.inf) for pair in ((one, other), (other, one)))
+        return self._loop.now < free_at + 2 * self._one_way_seconds and (one, other) not in self.cuts
 
     def disturb(self, place: str, seconds: float) -> None:
         self.disturbed_until[place] = max(self.disturbed_until.get(place, 0), self._loop.now + seconds)
@@ -101,7 +122,8 @@ class SimulatedNetwork:
         caller, listener, answer = loop.current, self.listeners[node], loop.create_future()
         if listener.process.alive:
             listener.open_calls[answer] = caller
-            self._links.send(caller, listener.process, self._arrive, listener, kind, _encode(message), caller, answer)
+            body = _encode(message)
+            self._links.send(caller, listener.process, self._arrive, listener, kind, body, caller, answer)
         else:
             self._links.send(listener.process, caller, resolve, answer, NotDelivered(f"{node}: it is not running"))
         if timeout_s > _DEAD_LINK_SECONDS:
@@ -138,7 +160,9 @@ class SimulatedNetwork:
     def _probe(self, listener: Listener, caller: Process, answer: asyncio.Future[Any]) -> None:
         """The real network gives up on a connection that has gone silent, however long the call may take."""
         heard = listener.process.running and (listener.process.place, caller.place) not in self._links.cuts
-        if heard and answer in listener.serving:
+        if answer.done():
+            return
+        if heard and (answer in listener.serving or self._links.is_crossing(caller.place, listener.process.place)):
             self._loop.call_later(_DEAD_LINK_SECONDS, self._probe, listener, caller, answer)
         else:
             resolve(answer, Unreachable(f"{listener.process.name}: it has gone silent"))
