@@ -148,6 +148,36 @@ async def test_rows_written_between_two_sites_migrations_are_right_before_adopt(
     assert (found, await app.agree("app_stock")) == ([(1, 1000), (2, 700)], ["(1,1000)", "(2,700)"])
 
 
+async def test_a_new_writer_s_run_keeps_what_the_old_one_wrote_under_a_later_scribe(app):
+    swap = "ALTER TABLE app_stock DROP price; ALTER TABLE app_stock RENAME euros TO price"
+    await app.everywhere("ALTER TABLE app_stock ADD euros int")
+    await app.write("UPDATE app_stock SET euros = price / 100")
+    app.must("adopt")
+    await app.write(swap, "UPDATE app_stock SET price = 11 WHERE id = 1")
+    app.replace_scribe()
+    await app.write("UPDATE app_stock SET price = 8 WHERE id = 2; INSERT INTO app_stock VALUES (3, 9)")
+    app.fail_over("needs_attention")
+    await app.sql(app.writer, swap)
+    found = await app.rows(app.writer, "TABLE app_stock ORDER BY id")
+    app.rejoin()
+    app.must("adopt")
+    assert (found, await app.agree("app_stock")) == ([(1, 11), (2, 8), (3, 9)], ["(1,11)", "(2,8)", "(3,9)"])
+
+
+async def test_a_note_that_no_row_carries_outlasts_its_scribe_but_not_a_move(app):
+    counts = "SELECT FROM siteswitch_tables.true_notes WHERE key = 'uncarried'"
+    await app.sql(
+        app.writer,
+        """INSERT INTO siteswitch_tables.notes
+           SELECT 'uncarried', 1, jsonb_build_object('epoch', epoch), false FROM siteswitch.fence""",
+    )
+    app.replace_scribe()
+    await app.until(lambda: app.rows(app.writer, counts))
+    app.switch()
+    app.switch()
+    assert await app.rows(app.writer, counts) == []
+
+
 async def test_a_column_that_was_narrowed_and_widened_holds_back_a_switch(app):
     await app.sql(app.standby, UNWATCHED + "ALTER TABLE app_prices ALTER price TYPE numeric(10, 0)")
     await app.sql(app.standby, UNWATCHED + "ALTER TABLE app_prices ALTER price TYPE numeric(10, 2)")

@@ -9,7 +9,7 @@ from functools import partial
 from siteswitch.adoption.command.job import Job, Refusal, patiently
 from siteswitch.adoption.tables.database import Change, Tables
 from siteswitch.protocol.transactions import table_of
-from siteswitch.protocol.versions import NEWER_THAN_ANY, Version, epoch_of, pack
+from siteswitch.protocol.versions import NEWER_THAN_ANY, Version
 
 
 async def check(job: Job, kinds: list[str]) -> dict[str, list[Change]]:
@@ -60,7 +60,10 @@ async def put_back_inherited(job: Job) -> None:
     theirs, restored = await patiently(job.there.descriptions), await patiently(job.there.forgotten_changes)
     for kind in sorted(arrived.keys() & theirs.keys() - restored.keys()):
         if last := next((one for one in arrived[kind] if one.rewritten and one.file == theirs[kind].file), None):
-            async for names in _converted(job.here, kind, last.since, pack(epoch_of(last.noted) + 1, 0)):
+            async for _, differing, _ in job.here.compared(kind, patiently):
+                names = await patiently(
+                    partial(job.here.call, "converted_since", kind, differing, last.since, last.noted)
+                )
                 await job.here.place(kind, names, patiently)
 
 

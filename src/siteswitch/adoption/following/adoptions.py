@@ -11,7 +11,7 @@ from siteswitch.protocol.layouts import Layout, differences, sequence_obstacles
 from siteswitch.protocol.messages.moves import Handoff
 from siteswitch.protocol.messages.scribes import NoteTables
 from siteswitch.protocol.transactions import TABLE, is_row
-from siteswitch.protocol.versions import Version
+from siteswitch.protocol.versions import Version, epoch_of
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import persist
 from siteswitch.site import Site
@@ -26,6 +26,13 @@ async def expect_generation(stores: Stores, state: State) -> None:
     """Call it before a database may serve that has restarted, or whose site has been away."""
     if state.adoptions.generation and (tables := stores.tables()):
         await tables.expect_generation(state.adoptions.generation)
+
+
+async def note_writing(site: Site) -> None:
+    """Tells the writer's database for how long its site has been the writer, which a new scribe does not change."""
+    state = site.journal.state
+    if state.writer == site.name and state.adoptions.generation and (tables := site.stores.tables()):
+        await tables.note_writing(epoch_of(state.sites[site.peer_name].wrote_until) + 1, state.epoch)
 
 
 async def distrust_migrated(site: Site, state: State) -> None:

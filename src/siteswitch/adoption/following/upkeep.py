@@ -32,6 +32,7 @@ def duties(site: Site) -> Iterator[tuple[str, Callable[[], Awaitable[None]], flo
         yield "marking the standby's tables", partial(_mark_standby, site, tables), 0.2
         yield "ending the holders of locks", partial(_end_lock_holders, site, tables), 0.5
         yield "clearing the way for rows", partial(_clear_the_way, site, tables), 4 * obstacles.EVERY_S
+        yield "noting the writer's epochs", partial(adoptions.note_writing, site), 0.5
         yield "watching the tables' definitions", partial(_watch, site, tables), 0.5
         yield "watching for deferred triggers", partial(_watch_triggers, tables), 0.5
         yield "catching up with adoptions", partial(adoptions.catch_up, site, tables), 0.5

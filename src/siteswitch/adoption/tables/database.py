@@ -540,6 +540,10 @@ class Tables:
     async def expect_generation(self, generation: Version) -> None:
         await self._raise_bookmarks({_DUE: generation})
 
+    async def note_writing(self, first_epoch: int, last_epoch: int) -> None:
+        """No other site has written in these epochs. See `own_epochs` in sql/rewrites.sql."""
+        await self._raise_bookmarks({f"wrote from epoch {first_epoch}": last_epoch})
+
     async def releases(self) -> dict[str, Version]:
         """When each table was last let go, by kind."""
         rows = await self.database.fetch("SELECT name, value FROM bookmarks WHERE starts_with(name, $1)", _RELEASED)

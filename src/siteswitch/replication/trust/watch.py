@@ -11,7 +11,7 @@ from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
-from siteswitch.adoption.following.adoptions import expect_generation, take_numbers
+from siteswitch.adoption.following.adoptions import expect_generation, note_writing, take_numbers
 from siteswitch.config import BodyStore
 from siteswitch.protocol.journal import Lane, State, Store
 from siteswitch.protocol.messages.scribes import Announce
@@ -124,6 +124,7 @@ async def admit(site: Site, cell: Cell) -> Record:
             await cell.rows.rewind("cache", state.sites[site.name].marks.get("cache", 0))
             if not cell.index:
                 await expect_generation(site.stores, journal.state)
+                await note_writing(site)
                 if news.owed > record.owed["rows"]:
                     with contextlib.suppress(
                         StoreError, TimeoutError

@@ -198,10 +198,11 @@ DECLARE
     due text[] := ARRAY(SELECT name FROM unplaced WHERE kind = of_kind AND state = 'partial');
     since bigint;
     below bigint;
+    epochs int8multirange;
 BEGIN
-    -- A site that has become the writer since has written its own rows in later epochs, without the change.
-    SELECT min((body->>'first')::bigint), CASE WHEN (SELECT writable FROM fence) THEN (max(version) >> 43) + 1 << 43 END
-    INTO since, below FROM arrived_changes(9223372036854775807) WHERE renamed AND kind = of_kind;
+    -- A site that has become the writer since has written its own rows without the change.
+    SELECT min((body->>'first')::bigint), CASE WHEN (SELECT writable FROM fence) AND count(*) > 0 THEN writers_epochs(max(version)) END
+    INTO since, epochs FROM arrived_changes(9223372036854775807) WHERE renamed AND kind = of_kind;
     -- `adopt` takes in a change at once if it has left the columns' names as they were, unless it has traded them.
     IF renamed AND since IS NULL AND NOT has_traded(of) THEN
         SELECT 0, (verified->>'followed_below')::bigint INTO since, below FROM adopted, fence
@@ -210,7 +211,8 @@ BEGIN
     due := ARRAY(
         SELECT name FROM heads, name_in(key) name, LATERAL (SELECT head_image(of_kind, name) OFFSET 0) h (image)
         WHERE since IS NOT NULL AND key > key_of(of_kind, '') AND key < convert_to(of_kind, 'UTF8') || '\x01'::bytea
-          AND version >= since AND (version < below) IS NOT FALSE AND image ?& known AND image - known = '{}'
+          AND version >= since AND (version < below AND epochs @> (version >> 43)) IS NOT FALSE
+          AND image ?& known AND image - known = '{}'
         UNION SELECT unnest(due)
         EXCEPT SELECT name FROM pending WHERE xid = pg_current_xact_id() AND what = 'changed' AND kind = of_kind);
     IF due <> '{}' AND EXISTS (SELECT FROM pg_constraint WHERE conrelid = of AND contype = 'p') THEN

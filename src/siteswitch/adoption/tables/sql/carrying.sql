@@ -75,8 +75,8 @@ BEGIN
     PERFORM carry_notes(jsonb_build_array(jsonb_build_object('kind', kind, 'name', name, 'body', body)));
 END $$;
 
--- See protocol/file_notes.py. Notes that no row can carry stay in this database, and count only for as long as its epoch
--- lasts. The other site knows nothing of them, and may go on using those files.
+-- See protocol/file_notes.py. Notes that no row can carry stay in this database, and count only for as long as it is
+-- the writer's. The other site knows nothing of them, and may go on using those files.
 CREATE FUNCTION note_files(noted jsonb, proof bigint) RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
 BEGIN
     PERFORM expect_guard('note', proof);
@@ -109,9 +109,11 @@ BEGIN
         OR EXISTS (SELECT FROM siteswitch.voids WHERE above < write AND write < below);
 END $$;
 
+-- Whether this site has been the writer ever since that epoch.
 CREATE FUNCTION writes_in(of_epoch bigint) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    RETURN EXISTS (SELECT FROM siteswitch.fence WHERE writable AND epoch = of_epoch);
+    RETURN EXISTS (SELECT FROM siteswitch.fence, siteswitch_tables.own_epochs() stretch
+                   WHERE writable AND stretch @> epoch AND stretch @> of_epoch);
 END $$;
 
 CREATE VIEW true_notes AS

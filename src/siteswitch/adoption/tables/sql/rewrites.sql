@@ -10,6 +10,23 @@ BEGIN
     RETURN (SELECT coalesce(max(version), 0) FROM revisions);
 END $$;
 
+-- Stretches of epochs in which this site has been the writer. Every new scribe opens an epoch, so a later epoch is no sign
+-- of another writer. The fence records each epoch as it opens, and the auditors each stretch, which a restore may have taken.
+CREATE FUNCTION own_epochs() RETURNS SETOF int8range LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN QUERY SELECT int8range(epoch, epoch, '[]') FROM siteswitch.fence WHERE writable
+    UNION ALL SELECT int8range(substr(name, 18)::bigint, value::bigint, '[]') FROM siteswitch.bookmarks
+              WHERE starts_with(name, 'wrote from epoch ');
+END $$;
+
+-- The epochs of whichever site wrote this version.
+CREATE FUNCTION writers_epochs(version bigint) RETURNS int8multirange LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    own int8multirange := (SELECT coalesce(range_agg(stretch), '{}') FROM own_epochs() stretch);
+BEGIN
+    RETURN CASE WHEN own @> (version >> 43) THEN own ELSE '{(,)}' - own END;
+END $$;
+
 -- The notes that these tables' changes still lack. A change keeps its table locked until it commits, so each row from
 -- before it has a revision by now. Several transactions may write the same note, and the lowest `first` counts.
 -- Only a note that a transaction has `carried` is sure to be wherever its rows are. A column that is only added converts nothing.
@@ -139,6 +156,13 @@ WITH SETTINGS AS $$
           AND EXISTS (SELECT FROM jsonb_each(head_image(of_kind, name)) WHERE image->key <> value))
 $$;
 
+-- The same, for the rows that the site which noted a change has written since it.
+CREATE FUNCTION converted_since(of_kind text, names text[], since bigint, noted bigint) RETURNS text[] LANGUAGE sql
+WITH SETTINGS AS $$
+    SELECT ARRAY(SELECT name FROM unnest(converted(of_kind, names, since, 9223372036854775807)) name
+                 WHERE (SELECT writers_epochs(noted)) @> (head_version(of_kind, name) >> 43))
+$$;
+
 -- How many rows this backend has lately changed outside the adopted tables, in the catalogs too. The count stands still
 -- only within one transaction. Null if the server keeps none.
 CREATE FUNCTION other_changes() RETURNS numeric LANGUAGE sql SECURITY DEFINER WITH SETTINGS AS $$
@@ -156,18 +180,19 @@ CREATE FUNCTION used_tables(kept boolean) RETURNS SETOF text LANGUAGE sql SECURI
         SELECT l.relation FROM pg_locks l WHERE pid = pg_backend_pid() AND locktype = 'relation')))
 $$;
 
--- These tables' rows that this site may have written since a migration's first run: in a later epoch, or after a
+-- These tables' rows that this site may have written since a migration's first run: as the next writer, or after a
 -- restore. Nothing says whether the code that wrote them came before the migration or after it.
 CREATE FUNCTION written_since(tables text[], first_run bigint, next_epoch bigint) RETURNS SETOF text LANGUAGE plpgsql
 SECURITY DEFINER WITH SETTINGS AS $$
 DECLARE
-    since bigint := least(next_epoch, (SELECT owed FROM store_states WHERE store = 'rows' AND owed > first_run));
+    restored bigint := (SELECT owed FROM store_states WHERE store = 'rows' AND owed > first_run);
+    migrated int8multirange := writers_epochs(first_run);
 BEGIN
     PERFORM expect_owner();
     RETURN QUERY SELECT CASE WHEN NOT sees_every_row('table:' || name) THEN 'some in ' || name ELSE
         format('%s in %s (such as %s)', count(*), name, array_to_string((array_agg(name_in(key)))[:5], ', ')) END
     FROM (SELECT DISTINCT unnest(tables)) used (name), heads
-    WHERE NOT deleted AND version >= since
+    WHERE NOT deleted AND (version >= restored OR version >= next_epoch AND NOT migrated @> (version >> 43))
       AND key > key_of('table:' || name, '') AND key < convert_to('table:' || name, 'UTF8') || '\x01'::bytea
     GROUP BY name ORDER BY name;
 END $$;
