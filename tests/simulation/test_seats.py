@@ -34,7 +34,7 @@ from siteswitch.protocol.operations import (
 from siteswitch.protocol.versions import sequence_of
 from siteswitch.runtime.sealing import generation, unseal_parcel
 from siteswitch.scribe.seating import Usher
-from siteswitch.scrub import copy
+from siteswitch.scrub import copy, guest
 from siteswitch_lab.simulation import newcomers
 from siteswitch_lab.simulation.clients import FILES
 from siteswitch_lab.simulation.layout import ALL, Layout
@@ -321,7 +321,8 @@ def test_a_body_that_only_the_standby_still_has_does_not_leave_with_it(how, stan
             await invite(world, operator, "north")
             await asyncio.sleep(40)
             if not standby_answers:
-                await refused(operator, PlaceReplace("west", "north"), "north is not ready")
+                assert not (await status(world)).seats.guest_ready
+                await refused(operator, PlaceReplace("west", "north"), "The standby may hold the only data")
         await await_ready(world)
         await done(operator, PlaceReplace("west", "north"))
         await done(operator, PlaceRemove("west"))
@@ -477,7 +478,12 @@ async def fail_over_while_the_guest_is_ahead_of_the_standby(world, clients, faul
 
 
 def decided_by_the_source_alone(patch):
+    async def no_rows(*_):
+        """The guest's own comparison would make up for it."""
+        yield None, 0
+
     patch(copy, "_decided", lambda _, mark: mark)
+    patch(guest, "compare_rows", no_rows)
 
 
 async def void_what_the_guest_has(world, clients, faults, operator):

@@ -35,6 +35,7 @@ from siteswitch.runtime import clock
 from siteswitch.runtime.rest import BEAT_S, CHORE_S
 from siteswitch.runtime.retry import repeat
 from siteswitch.scrub.copy import full_copy
+from siteswitch.scrub.guest import compare_as_guest
 from siteswitch.scrub.scrubber import Scrubber
 from siteswitch.scrub.stamps import record_stamps
 from siteswitch.site import Site
@@ -126,6 +127,7 @@ def _of_cell(site: Site, cell: Cell, publisher: upkeep.Publisher, scrubber: Scru
             if seals_puts
             else []
         ),
+        _Duty(f"comparing {shard} as a guest", partial(compare_as_guest, site, cell), 0.5, beat_s=BEAT_S),
     ]
 
 

@@ -11,6 +11,7 @@ from functools import partial
 
 from msgspec import structs
 
+from siteswitch.adoption.buckets.first_copies import unfinished_copies
 from siteswitch.config import ConfigError
 from siteswitch.guard.write.trial import write_each_kind
 from siteswitch.protocol import readiness
@@ -85,12 +86,22 @@ class Prober:
             return Probed(tried) if tried else None
         unprotected = bare.fresh() if depth == "check" and not tried else bare.get(TRIAL_S)
         probed = Probed(tried + reviewed, unprotected=await unprotected, marks={} if tried else self._marks[part.name])
+        if depth == "switch" and part.store == "rows" and 0 in part.indexes and not tried:
+            probed.problems += await self._unfinished_copies()
         if depth == "check" and part.store == "rows" and not any(found.severity == "outage" for found in tried):
             try:
                 probed.shape = await self._stores.rows[part.indexes[0]].shape()
             except (ConfigError, *FAULTS) as error:
                 probed.problems.append(readiness.unchecked(f"{self._of} {part.name}", f"its schema: {error}"))
         return probed
+
+    async def _unfinished_copies(self) -> list[Problem]:
+        """The record that `adopt` leaves at the standby is gone once its database has been rebuilt."""
+        try:
+            why = await unfinished_copies(self._site, for_switch=True) if self._of == self._site.name else ""
+        except FAULTS as error:
+            return [readiness.unchecked("adopt.buckets", str(error))]
+        return [Problem("adopt.buckets", why, "Run `adopt`.", "blocker")] if why else []
 
     async def _unprotected(self, part: Part) -> list[str] | None:
         """While the database cannot say, which is a problem already, its last word stands."""

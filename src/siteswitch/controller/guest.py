@@ -1,9 +1,9 @@
 """A controller at a site that has no seat. It takes no orders, and says how far its site is from being whole."""
 
 import asyncio
-import math
 from typing import Any
 
+from siteswitch.adoption.buckets.first_copies import unfinished_copies
 from siteswitch.adoption.following.newcomer import what_is_lacking
 from siteswitch.adoption.following.transactions import share_keys
 from siteswitch.controller.controller import Controller
@@ -11,26 +11,20 @@ from siteswitch.network.calls import Declined
 from siteswitch.protocol import readiness
 from siteswitch.protocol.cases import SiteStatus
 from siteswitch.protocol.journal import DURABLE
-from siteswitch.protocol.keys import Key
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.controllers import Changes, Start, Sync, Watch
-from siteswitch.protocol.messages.scrubbing import Suspect
 from siteswitch.protocol.messages.seats import AskGuest
 from siteswitch.replication.conflicts import copy_conflicts
-from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import repeat
-from siteswitch.site.auditors import ask_auditor
+from siteswitch.site.guest import COMPARING, why_not_whole
 
-_MOST_FINDINGS, _SUSPECT_S = 10_000, 3.0
 _CAUGHT_UP_S = 5.0
 """Well within the time for which a seat is shared."""
 
 
 class GuestController(Controller):
     """Its peer is the writer."""
-
-    _suspected_at = -math.inf
 
     async def run(self) -> None:
         site = self._site
@@ -62,9 +56,12 @@ class GuestController(Controller):
             status.fixes[lacking] = (
                 "Create each adopted table there, empty, as the writer has it. The auditors fill it."
             )
-        elif status.ready and (damaged := await self._damaged()):
-            status.problems.append(why := f"It has no good copy of {damaged[0][1]!r}, of {len(damaged):,} such keys.")
-            status.fixes[why] = "It fetches them once either site has them. See `report --operation damage`."
+        elif unfinished := await self._unfinished_copies():
+            status.problems.append(unfinished)
+            status.fixes[unfinished] = "Run `adopt`, or take a bucket that has been given back out of `adopt.buckets`."
+        elif status.ready and (why := await self._why_not_whole(thoroughly=thoroughly)):
+            status.problems.append(why)
+            status.fixes[why] = "Its auditors do that, and fetch each body once either site has it. Watch `status`."
         elif status.ready and any(lag is None or lag > _CAUGHT_UP_S for lag in lags):
             status.problems.append(why := "It has yet to catch up with the writer.")
             status.fixes[why] = "The auditors do that. Watch `status`."
@@ -75,18 +72,19 @@ class GuestController(Controller):
         status.state, status.ready = "guest", status.ready and not status.problems
         return status
 
-    async def _damaged(self) -> list[Key]:
-        """The keys whose newest bodies it has found itself to lack. Each site that may mend them is told to try."""
-        site = self._site
-        lines = await site.stores.casebook.findings(None, ["open"], limit=_MOST_FINDINGS, each=True)
-        heads = await site.stores.heads(line.key for line in lines)
-        bodies = [line for line in lines if not line.is_loss and line.key in heads]
-        keys = sorted({line.key for line in bodies if heads[line.key].version == line.version})
-        if keys and clock.now() > self._suspected_at + _SUSPECT_S:
-            self._suspected_at = clock.now()
-            for place in (site.peer_name, site.name):
-                site.tasks.spawn(ask_auditor(site, place, 0, Suspect(keys), _SUSPECT_S))
-        return keys
+    async def _why_not_whole(self, *, thoroughly: bool) -> str:
+        try:
+            if thoroughly:
+                await self._site.journal.survey()
+            return await why_not_whole(self._site)
+        except FAULTS:
+            return COMPARING
+
+    async def _unfinished_copies(self) -> str:
+        try:
+            return await unfinished_copies(self._site)
+        except FAULTS:
+            return "It is not known whether it has the files of the adopted buckets."
 
     async def _lacking_adoptions(self) -> str:
         try:

@@ -6,6 +6,7 @@ Each looks at the journal first, so an order that is given again, or taken over,
 import asyncio
 import contextlib
 
+from siteswitch.adoption.buckets.first_copies import unfinished_copies
 from siteswitch.config import Place
 from siteswitch.config.fingerprint import shared_settings
 from siteswitch.network.calls import Unreachable
@@ -21,11 +22,14 @@ from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS, in_plain_words
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
+from siteswitch.site.guest import COMPARING
 from siteswitch.site.introspection import ANSWER_S, describe
 
 _REREAD_S = 8.0
 """A process reads its changed file within this time, and a guard says so."""
 _SETTLING_S = 5.0
+_COMPARING_S = 30.0
+"""A small site ends its comparison within this time, so an order that follows an audit need not be repeated."""
 _TRADE_S = 40.0
 _HEARD_S = 1.5
 """A retired site that is running stops taking the writer's keys within this time."""
@@ -182,13 +186,15 @@ async def _expect_secrets(site: Site, old: str, new: str) -> None:
 
 
 async def _expect_whole(run: Run, name: str) -> None:
-    site, deadline = run.site, clock.now() + _SETTLING_S
+    site, began = run.site, clock.now()
+    if why := await unfinished_copies(site):
+        raise Ended("refused", why, "Run `adopt`, or take a bucket that has been given back out of `adopt.buckets`.")
     counts = await site.stores.casebook.counts()
     if lines := sum(number for (_, state), number in counts.items() if state == "open"):
         why = f"The standby may hold the only data for {counted(lines, 'open finding')}."
         raise Ended("refused", why, "Run `reconcile` first.")
     while not (told := await ask_guest(site, name, thoroughly=True)).ready:
-        if clock.now() > deadline:
+        if clock.now() - began > (_COMPARING_S if told.problems == [COMPARING] else _SETTLING_S):
             fix = told.fixes.get(told.problems[0], "") if told.problems else ""
             raise Ended("refused", " ".join([f"{name} is not ready.", *told.problems[:_SHOWN]]), fix)
         await asyncio.sleep(_AGAIN_S)

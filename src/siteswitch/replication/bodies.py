@@ -11,6 +11,7 @@ from siteswitch.replication.tombstones import undeleted
 from siteswitch.runtime.limiter import Priority
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
+from siteswitch.site.guest import is_guest, note_lacking
 from siteswitch.site.notices import doubt_keys
 from siteswitch.site.wholeness import Flaw, flaws, flaws_of_each, is_whole
 from siteswitch.stores.base import Garbage, Rows
@@ -68,5 +69,8 @@ async def record_dangling(
     sites = (site.stores,) if abandoned else (site.stores, site.peer)
     found = await together(stores.heads(intent.key for intent in lacking) for stores in sites)
     current = [i for i in lacking if max((h[i.key].version for h in found if i.key in h), default=0) == i.version]
+    if is_guest(site):
+        await note_lacking(site, cell, [intent.key for intent in current])
+        return
     lines = await record_damage(site.stores, [Finding(DAMAGE, i.key, i.version, "dangling", (store,)) for i in current])
     await doubt_keys(site, [line.key for line in lines])

@@ -27,6 +27,7 @@ from siteswitch.runtime.retry import Headway
 from siteswitch.runtime.tasks import together
 from siteswitch.scrub.pace import AFTER_FAILOVER, URGENT
 from siteswitch.site import Site
+from siteswitch.site.guest import is_guest
 from siteswitch.stores.base import Outline, Rows
 from siteswitch.stores.cell import Cell
 
@@ -115,7 +116,7 @@ class Job:
     async def report(self, findings: Sequence[Finding]) -> None:
         """A key has one line, so one that is open is not replaced by the news of a lesser repair."""
         self.found.update({finding.key: finding.finding for finding in findings}.values())
-        if findings and self.acting:
+        if findings and self.acting and not is_guest(self.site):
             casebook, keys = self.site.stores.casebook, [finding.key for finding in findings]
             unsettled = {line.key for line in await casebook.findings(self.operation, ["open"], keys=keys)}
             await casebook.record([finding for finding in findings if finding.key not in unsettled])
@@ -125,7 +126,7 @@ def may_scrub(site: Site, cell: int) -> bool:
     """Not while a report or a rejoin is accounting for what is missing, unless that waits for another cell's shard."""
     state = site.journal.state
     reporting = state.failover and not (state.waiting and state.is_promoted(cell))
-    return not reporting and state.sites[site.name].standing == "member"
+    return not reporting and (state.sites[site.name].standing == "member" or is_guest(site))
 
 
 def operation_in_force(site: Site) -> str:

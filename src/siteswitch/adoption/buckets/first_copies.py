@@ -1,6 +1,7 @@
 """Whether an adopted bucket's first copy is finished, by the records in this site's database and blob store."""
 
 from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import NamedTuple
 
 from siteswitch.protocol.journal import State
@@ -39,3 +40,19 @@ async def is_finished(site: Site, state: State, kind: str, beacons: Callable[[],
         and await tables.generation() >= state.adoptions.generation
         and found.finished > (await tables.releases()).get(kind, 0)
     )
+
+
+async def unfinished_copies(site: Site, *, for_switch: bool = False) -> str:
+    """Names the buckets in the configuration whose files this site is not known to have, if there are any. The lack of
+    a record is no good news: a new or rebuilt site has none.
+
+    A switch may go to where the bucket lies, or leave one that has been given back. A seat may not, since the site that
+    loses it is about to be erased.
+    """
+    unfinished = []
+    for kind, bucket in site.config.adopt.buckets.items():
+        beacons = partial(read_beacons, site, kind)
+        is_excused = for_switch and (bucket.site == site.name or (await beacons()).given_back)
+        if not (is_excused or await is_finished(site, site.journal.state, kind, beacons)):
+            unfinished.append(kind)
+    return f"The first copy of {', '.join(unfinished)} is not finished at {site.name}." if unfinished else ""
