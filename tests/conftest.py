@@ -9,6 +9,7 @@ import os
 import shutil
 import subprocess
 from contextlib import ExitStack, contextmanager
+from importlib import metadata
 from pathlib import Path
 
 import pytest
@@ -64,6 +65,7 @@ def lab(make_lab):
 
 
 RELEASES = {"0.3.0": "ed9a5ba", "0.4.0": "994e3bc", "0.5.0": "35bcc30", "0.6.0": "bb02d296", "0.6.1": "c762923b"}
+RELEASES |= {"0.7.0": "759d12a5"}
 
 
 @pytest.fixture(scope="session")
@@ -72,7 +74,7 @@ def releases(tmp_path_factory):
 
     Only the source is kept between calls. The rest is the calling test's, since its marks set variables.
     """
-    source_of = functools.cache(lambda release: _source_of(RELEASES[release], tmp_path_factory))
+    source_of = functools.cache(lambda release: _source_of(release, tmp_path_factory))
     return lambda release: os.environ | {"PYTHONPATH": str(source_of(release))}
 
 
@@ -81,14 +83,18 @@ def released(releases):
     return releases("0.3.0")
 
 
-def _source_of(commit, tmp_path_factory):
-    command = ["git", "archive", commit, "src"]
+def _source_of(release, tmp_path_factory):
+    command = ["git", "archive", RELEASES[release], "src"]
     archive = subprocess.run(command, cwd=Path(__file__).parents[1], capture_output=True)
     if archive.returncode:
         pytest.skip("this copy lacks the history of the released code")
     folder = tmp_path_factory.mktemp("released")
     subprocess.run(["tar", "-x", "-C", folder], input=archive.stdout, check=True)
     compileall.compile_dir(folder, quiet=1)  # Each of a lab's processes would do it again if bytecode is not written.
+    if release >= "0.7.0":  # Beside a later release, its number decides whose SQL functions stay.
+        (described := folder / f"src/siteswitch-{release}.dist-info").mkdir()
+        (described / "METADATA").write_text(f"Metadata-Version: 2.1\nName: siteswitch\nVersion: {release}\n")
+        (described / "entry_points.txt").write_text(metadata.distribution("siteswitch").read_text("entry_points.txt"))
     return folder / "src"
 
 

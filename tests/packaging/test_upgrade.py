@@ -14,14 +14,16 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from functools import partial
 from pathlib import Path
+from unittest import mock
 from urllib.parse import urlsplit
 
 import asyncpg
 import pytest
 from earlier import upgrade
 
+from siteswitch.protocol.levels import LEVEL
 from siteswitch_lab import configs
-from siteswitch_lab.drills.base import NO_FAILOVER, switch_under_load
+from siteswitch_lab.drills.base import NO_FAILOVER, expect_no_failed_write, switch_under_load
 from siteswitch_lab.judge import runs
 from siteswitch_lab.judge.workload import Workload
 from siteswitch_lab.lab import Lab
@@ -32,6 +34,7 @@ OPTIONS = {"pages": 200, "media": 20, "web": 2}
 SITES = ("east", "west")
 HARNESS = ("keeper", "auditor", "scribe", "controller", "relay")
 RELEASES = ["0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.6.1"]
+ROLLS_FROM = "0.7.0"
 PATHS = ["/media/Film", *(f"/pages/{title}" for title in ("Kept", "Deleted", "Restored", "Contested"))]
 ADOPTED = '\n[adopt]\ntables = ["accounts"]\n'
 
@@ -203,7 +206,7 @@ def assert_it_goes_on(old, new):
     assert (audit["outcome"], audit["counts"]) == ("done", {}), new._report(audit["operation"])
 
 
-@pytest.mark.parametrize("release", RELEASES)
+@pytest.mark.parametrize("release", [*RELEASES, ROLLS_FROM])
 def test_it_is_stopped_amid_an_emergency_and_repaired_by_todays_code(old):
     lab, new = old.lab, Release(old.lab, os.environ)
     with old.losing("west", "rows", "blobs"):
@@ -276,6 +279,67 @@ def test_it_is_upgraded_under_load_and_a_process_that_was_left_out_only_refuses(
     wait_until_readable(lab, *SITES)
     assert new.holdings(*SITES) == held
     assert_it_goes_on(old, new)
+
+
+@pytest.mark.defaults
+def test_the_upgrade_rolls_under_load_through_moves_and_a_rollback(releases, tmp_path):
+    """Both releases' applications commit after each step. The load has no balancer, so it rests while a site's web
+    processes restart."""
+    lab, released = Lab(tmp_path / "lab"), releases(ROLLS_FROM)
+    old, new, transfers = Release(lab, released), Release(lab, os.environ), []
+
+    def commit(*applications):
+        for application in applications:
+            transfers.append(application.commit(new.run("status")["writer"], transfer(1, 2)))
+
+    def script(trial):
+        def roll(nodes, environment=()):
+            for name in nodes:
+                with mock.patch.dict(os.environ, environment):
+                    trial.fault("restart", name)
+                eventually(lambda: trial.command("check", "--rolling").exit_code == 0)
+
+        nodes, webs = names(lab, *HARNESS), names(lab, "web")
+        roll(webs[::2])
+        with trial.load(delete_share=0.2):
+            roll(half := nodes[::2])
+            assert {process["version"] for process in new.run("check")["processes"]} > {ROLLS_FROM}
+            commit(old, new)
+            trial.require(trial.command("upgrade", "--finish"), "refused")
+            trial.switch()
+            commit(old, new)
+            roll(half, released)
+            trial.switch()
+            commit(old)
+            roll(nodes)
+            commit(old, new)
+        roll(webs[1::2])
+        eventually(lambda: trial.command("upgrade").exit_code == 0)
+        with trial.load(delete_share=0.2):
+            trial.expect(trial.status()["level"] == LEVEL - 1, "the level stays until the upgrade is finished")
+            trial.require(trial.command("upgrade", "--finish"), "done")
+            trial.expect(trial.status()["level"] == LEVEL, "the level has risen")
+            trial.switch()
+            commit(new)
+        expect_no_failed_write(trial)
+
+    try:
+        assert "nodes" in old.run(
+            "lab", "up", "--no-content", *(f"--{name}={value}" for name, value in OPTIONS.items())
+        )
+        for site in SITES:
+            sql(lab, site, "CREATE TABLE accounts (id serial PRIMARY KEY, balance integer NOT NULL)")
+        sql(lab, "east", "INSERT INTO accounts (balance) VALUES (100), (100)")
+        assert old.run("adopt")["outcome"] == "done"
+        judged = runs.run(lab, "rolling", script, Workload(range(200), range(20), 20), tmp_path, untested=NO_FAILOVER)
+        assert [one for one in judged.summary()["promises"] if one["verdict"] in ("fail", "inconclusive")] == []
+        eventually(lambda: all(balances(lab, at) == {1: 100 - len(transfers), 2: 100 + len(transfers)} for at in SITES))
+        audit = new.run("audit")
+        assert (audit["outcome"], audit["counts"]) == ("done", {})
+    finally:
+        lab.down()
+        for part in ("data", "copies"):
+            shutil.rmtree(lab.folder.path / part, ignore_errors=True)
 
 
 @pytest.mark.long

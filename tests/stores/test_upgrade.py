@@ -171,7 +171,7 @@ async def test_released_data_opens_whole_though_the_released_code_writes_until_i
     await asyncio.gather(rows.close(), casebook.close(), database.close())
 
 
-@pytest.mark.parametrize("release", ["0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.6.1"])
+@pytest.mark.parametrize("release", ["0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.6.1", "0.7.0"])
 async def test_each_release_s_schemas_are_upgraded_to_what_a_new_install_has(empty, releases, release):
     command = [sys.executable, "-c", OLD_ADOPTION, empty.primary, empty.password.reveal()]
     await asyncio.to_thread(subprocess.run, command, env=releases(release), check=True)
