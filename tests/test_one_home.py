@@ -44,6 +44,12 @@ HOMES = {
         "protocol/operations.py",
     ),
     "telling the journal of a loss": (lambda call: is_call_of(call, "Lose"), "replication/losses.py"),
+    "taking the watermarks for leave to erase": (
+        lambda call: is_call_of(call, "verified_everywhere"),
+        "protocol/horizon.py",
+        "scribe/shards.py",  # It forgets a void range, once both sites have undone it.
+        "recovery/losses/release.py",  # It only waits for them, and then goes by the findings.
+    ),
     "setting a row aside": (lambda call: is_call_of(call, "strand"), "replication/losses.py"),
     "making up a lost write's intent": (
         lambda call: is_call_of(call, "Loss") and any(is_call_of(argument, "Intent") for argument in call.args),

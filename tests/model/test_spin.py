@@ -12,6 +12,7 @@ SOUND = [("epochs",), ("epochs", "WIPE"), ("epochs", "ALONE"), ("epochs", "SNAPS
 SOUND += [("carried",), ("carried", "KEYED=0"), ("carried", "UPLOADS", "FAILOVERS=1")]
 SOUND += [("appends",), ("bars",), ("readers",)]
 SOUND += [("armed",), ("drain",)]
+SOUND += [("erasing",)]
 SOUND += [("tables",), *(("tables", more, "TROUBLES=1") for more in ("DELETES", "SCHEMA", "INCOMPLETE"))]
 SOUND += [("seats", "PUT", "TERMS=2"), ("seats", "DELETE", "TERMS=2", "CHANGES=2", "WITNESS")]
 BROKEN = [
@@ -26,6 +27,12 @@ BROKEN = [
     ("drain", "EARLIER_ROUND_STANDS"),
     ("drain", "FALLEN_WATERMARK_IGNORED"),
     ("drain", "NEW_INCARNATION_IGNORED"),
+    ("erasing", "ERASED_IN_A_RECOVERY"),
+    ("erasing", "RETAINED_ONLY_WHILE_A_SITE_IS_AWAITED"),
+    ("erasing", "ENDED_BEFORE_THE_STORES_ANSWER"),
+    ("erasing", "ENDED_WITH_A_KEEPER_SILENT"),
+    ("erasing", "VOTES_BEFORE_ITS_PARCELS"),
+    ("erasing", "DENIES_ONCE_IT_VOTES"),
     ("seats", "ONE_ENTRY", "CHANGES=1", "TERMS=2"),
     ("seats", "OLD_VOTERS_FIRST", "CHANGES=1"),
     ("seats", "ANY_TWO_PLACES", "CHANGES=2", "TERMS=2"),

@@ -8,10 +8,12 @@ from siteswitch.operations.repair import Repairs
 from siteswitch.operations.report import await_report
 from siteswitch.operations.run import Ended, Run, counted
 from siteswitch.operations.verify import verify_now
-from siteswitch.protocol import operations
+from siteswitch.protocol import operations, quorum
 from siteswitch.protocol.journal import State
-from siteswitch.protocol.messages.scribes import Covered
+from siteswitch.protocol.messages.keepers import Peek
+from siteswitch.protocol.messages.scribes import Covered, Recovered
 from siteswitch.protocol.naming import shard_name
+from siteswitch.protocol.tips import voting
 from siteswitch.recovery.losses.accounts import recall_failover
 from siteswitch.recovery.rejoin.deleted_rows import apply_deleted_rows, serves_deleted_rows
 from siteswitch.replication.trust.watermarks import UNREACHABLE_S
@@ -20,6 +22,7 @@ from siteswitch.runtime.retry import persist
 from siteswitch.runtime.tasks import together
 
 _EVICTED_S = 3.0
+_KEEPERS_S = 1.0
 
 
 async def reconcile(
@@ -40,12 +43,14 @@ async def reconcile(
     gone = bool(order.give_up_on) and await _is_gone(run, state)
     if gone and not order.dry_run:
         await _abandon(run, repairs, state)  # First, since a database that has gone backwards waits for that site.
+    recovering = site.journal.state
     if order.give_up_on and not order.dry_run:
         run.step("verify the stores")
         await verify_now(site)
     repairs.peer_cells = set() if gone else await usable_cells(run, standings)
     if order.dry_run:
         return await _rehearse(run, order, repairs, gone=gone)
+    heard_all = bool(recovering.retained_at and repairs.peer_cells) and await _every_place_votes(run)
     await repairs.repair_all(give_up=bool(order.give_up_on))
     repairs.owed |= bool(state.uncovered and repairs.peer_cells)
     behind = await _hand_over(run, repairs) if repairs.owed or (repairs.peer_cells and repairs.operations) else ""
@@ -57,8 +62,29 @@ async def reconcile(
         ended = Ended(ended.outcome, f"{loss} {ended.happened}", ended.next_step)
     held_by_all = repairs.owed or site.journal.state.sites[site.peer_name].standing == "abandoned"
     if state.uncovered and held_by_all and ended.outcome == "done":
-        await site.journal.amend(Covered(site.name, state.uncovered))
+        covered = await site.journal.amend(Covered(site.name, state.uncovered))
+        with contextlib.suppress(*FAULTS):  # A reader that has not heard only withholds some keys for longer.
+            await site.journal.await_cleared(covered, state.voters, _EVICTED_S)
+    if recovering.retained_at and await _has_recovered(run, repairs, recovering, gone=gone, heard_all=heard_all):
+        await site.journal.amend(Recovered(site.name, recovering.retained_at))
     return ended
+
+
+async def _has_recovered(run: Run, repairs: Repairs, state: State, *, gone: bool, heard_all: bool) -> bool:
+    """Whether the keepers hold nothing more that the repair could use. Findings that are left open after it has asked
+    both sites and every place are beyond their help, and must not fill their disks."""
+    if state.failover or repairs.passed_over or not (gone or state.sites[run.site.peer_name].standing == "member"):
+        return False
+    if not run.operation.counts.get("open"):
+        return True
+    asked_all = heard_all and len(repairs.peer_cells) == len(run.site.stores.cells) and not repairs.failure
+    return asked_all and await _every_place_votes(run)
+
+
+async def _every_place_votes(run: Run) -> bool:
+    journal = run.site.journal
+    tips = await journal.ask(Peek(), _KEEPERS_S, lambda tips: quorum.is_every_place(journal.places, voting(tips)))
+    return quorum.is_every_place(journal.places, voting(tips))
 
 
 async def _withhold_late(run: Run, order: operations.Reconcile, repairs: Repairs, state: State) -> Ended:

@@ -133,6 +133,9 @@ def of_keepers(names: Iterable[str], tips: Tips) -> Iterator[Problem]:
     for name in names:
         if (tip := tips.get(name)) and tip.health != "voting":
             yield Problem(name, "The keeper is catching up, and does not vote yet.", "Start its peers, and wait.")
+        elif tip and tip.refilling:
+            problem = "The keeper may lack carried puts that it had held, and is still fetching them."
+            yield Problem(name, problem, "Start its peers, see that its disk has room, and wait.")
         if tip and tip.full:
             yield Problem(name, "The keeper's disk is full.", "Make room on it.")
 
@@ -183,10 +186,22 @@ def of_journal(
         yield outage("It has not finished taking over, so it takes no writes.", "Start its stores.")
     if site == state.writer and state.alone:
         yield Problem(site, "It writes alone, so it takes no deletes.", "Bring a second place back.", "degraded")
+    if site == state.writer and state.retained_at:
+        yield _retention(state)
     if guest and not state.filling:
         yield outage("It may hold writes that were voided or given up.", f"Run `place remove {site}`.")
     elif not guest and state.sites[site].standing != "member":
         yield outage(f"{site} has not rejoined since the last failover.", f"Run `rejoin --site {site}` first.")
+
+
+def _retention(state: State) -> Problem:
+    [(name, standing)] = [(name, site.standing) for name, site in state.sites.items() if name != state.writer]
+    fix = {"member": "Run `reconcile`.", "abandoned": f"Let `reconcile --give-up-on {name}` finish, or run it again."}
+    return Problem(
+        "retention",
+        "Nothing is erased until the last failover or give-up has been repaired, so the keepers' disks are filling.",
+        fix.get(standing, f"Run `rejoin --site {name}`, or `reconcile --give-up-on {name}` if it is gone for good."),
+    )
 
 
 def of_fence(site: str, shard: int, state: State, epoch: int, writable: bool) -> str:

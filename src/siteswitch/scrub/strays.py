@@ -8,6 +8,7 @@ from collections.abc import Sequence
 
 from siteswitch.config import BodyStore
 from siteswitch.protocol.cases import Finding, FindingName
+from siteswitch.protocol.horizon import horizon
 from siteswitch.protocol.keys import MAX_NAME_BYTES
 from siteswitch.runtime.tasks import each, together
 from siteswitch.scrub.compare import is_replaced
@@ -60,7 +61,7 @@ async def _clear_replaced(job: Job, store: BodyStore, objects: list[ObjectId]) -
     heads = await stores.heads(key for key, _ in objects)
     # A repair may have to fall back on an older body, but never on a deleted one.
     repairing = not job.with_peer or any(line == "open" for _, line in await stores.casebook.counts())
-    superseded_through = 0 if repairing else state.verified_everywhere()
+    superseded_through = 0 if repairing else horizon(state, job.site.journal.tip.start).revisions
     objects = [o for o in objects if o[0] in heads and o[1] < heads[o[0]].version]
     if job.with_peer:
         objects = await _unnamed_at_peer(job, store, objects)

@@ -1,6 +1,6 @@
 """Rules that hold whatever the stores have lost. They go by what truly committed, not by the harness's records."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 from siteswitch.protocol import operations
 from siteswitch.protocol.journal import UNCONFIRMED, Fate
@@ -11,6 +11,7 @@ from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import Version, show
 from siteswitch_lab.simulation.clients import Attempt, Record
 from siteswitch_lab.simulation.operator import Command
+from siteswitch_lab.simulation.storage import SiteStorage
 from siteswitch_lab.simulation.stores.rows import MemoryRows
 from siteswitch_lab.simulation.world import World
 
@@ -21,8 +22,45 @@ class Custody:
     def __init__(self, world: World, record: Record, commands: Sequence[Command]) -> None:
         self._world, self._storage, self._record, self._commands = world, world.storage, record, commands
         self._storage.on_release = self._judge_release
+        world.on_erasure = self._judge_erasure
         self._lost_at = self._storage.lost_at
         self._storage.on_loss = lambda version: self._lost_at.setdefault(version, world.journal_end())
+
+    def _judge_erasure(self, versions: Iterable[Version]) -> None:
+        """A keeper has erased these parcels."""
+        held = [disk.shelf.parcels for disk in self._world.disks.values()]
+        last = {version for version in versions if not any(version in parcels for parcels in held)}
+        carried = (one for one in self._record.attempts if one.carried and one.outcome == "acknowledged")
+        for version in sorted(last.intersection(one.version for one in carried) if last else ()):
+            if (write := self._storage.committed.get(version)) and self._needs_its_parcel(write.revision):
+                what = f"{write.revision.key[1]} {show(version)}"
+                self._world.events.offend(_RULE, f"the keepers erased the last copy of {what}")
+
+    def _needs_its_parcel(self, put: Revision) -> bool:
+        """No site holds it, and the writer never has. Its store may lose one just after its watermark was read."""
+        storage, sites = self._storage, self._world.members.values()
+        state = self._world.state()
+        if state and self._has_had(storage.sites[state.writer], put):
+            return False
+        if any(self._holds(site, put) for site in sites):
+            return False
+        later = (write.revision for version, write in storage.committed.items() if version > put.version)
+        replaced = any(one.key == put.key for one in later) or any(
+            key == put.key and version > put.version for key, version in storage.tombstones
+        )
+        return not (replaced or storage.states_of.get(put.version, set()) & {"given_up", "discarded"})
+
+    @staticmethod
+    def _holds(site: SiteStorage, put: Revision) -> bool:
+        tables = site.shard(put.key).tables
+        has_body = not put.body or (put.key, put.version) in site.bodies[put.body.store].objects
+        return has_body and (put.version in tables.revisions or put.version in tables.stranded)
+
+    @staticmethod
+    def _has_had(site: SiteStorage, put: Revision) -> bool:
+        has_row = site.shard(put.key).newest_held.get(put.key, 0) >= put.version
+        bodies = site.bodies[put.body.store] if put.body else None
+        return has_row and (not bodies or (put.key, put.version) in bodies.objects.keys() | bodies.vanished.keys())
 
     def _judge_release(self, site: str, version: Version) -> None:
         """A site is about to drop its stranded copy of this write."""

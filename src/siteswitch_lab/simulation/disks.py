@@ -18,6 +18,7 @@ class MemoryShelf:
         self.parcels: dict[Version, bytes] = {}
         self._damaged_through: Version = 0
         self.size = 0
+        self.on_erasure: Callable[[list[Version]], None] = lambda _: None
 
     async def put(self, parcels: Sequence[Parcel]) -> None:
         if self._before_sync():
@@ -29,8 +30,10 @@ class MemoryShelf:
         return [for_its_row(sealed) if sealed and rows_only else sealed for sealed in found]
 
     async def erase(self, through: Version) -> None:
+        erased = [version for version in self.parcels if version <= through]
         self.parcels = {version: sealed for version, sealed in self.parcels.items() if version > through}
         self.size = sum(map(len, self.parcels.values()))
+        self.on_erasure(erased)
 
     async def check(self) -> None:
         pass

@@ -3,7 +3,7 @@
 import asyncio
 import copy
 import random
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
 from msgspec.structs import replace
@@ -56,6 +56,7 @@ class World:
         self.nodes: dict[str, tuple[str, str]] = {}
         """The place and role of each."""
         self.disks: dict[str, Disk] = {}
+        self.on_erasure: Callable[[list[Version]], None] = lambda _: None
         self.services: dict[str, Any] = {}
         self._stopped_by: dict[str, int] = {}
         self._add_nodes()
@@ -188,7 +189,9 @@ class World:
             self.events.trip("sync")
             return self.loop.current.alive
 
-        return Disk(has_power)
+        disk = Disk(has_power)
+        disk.shelf.on_erasure = lambda versions: self.on_erasure(versions)
+        return disk
 
     def start(self, name: str) -> None:
         """Undoes one `kill`. The node runs again once every one has been undone."""
