@@ -13,7 +13,7 @@ from siteswitch.guard import Condition
 from siteswitch.guard.write import admission
 from siteswitch.guard.write.admission import Admission
 from siteswitch.guard.write.uploads import Uploads
-from siteswitch.journal.parcels import Depot
+from siteswitch.journal.depot import Depot
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol import early, writing
 from siteswitch.protocol.journal import LANES, Carriage
@@ -646,7 +646,7 @@ SAFEGUARDS = {
     "a conditional delete waits for it": (partial(race_a_condition, False, True), *DELETES_PASS),
     "it is no safer than its pins": (pin_an_open_file, admission, "as_one", lambda calls: Ship(calls[0].parcels)),
     "a seal stops parcels": (deliver_a_parcel_after_the_seal, Depot, "keep", keep_unsealed),
-    "an empty keeper refills": (replace_a_keeper, Depot, "refill", lambda _: asyncio.sleep(0)),
+    "an empty keeper refills": (replace_a_keeper, Depot, "_fetch_lacking", lambda *_: asyncio.sleep(0)),
     "a parcel outlives the lag": (replace_a_keeper, "siteswitch.journal.parcels.whole_through", lambda _: 1 << 62),
 }
 NEAR = replace(CARRYING, round_trip_seconds=0.01)

@@ -12,9 +12,11 @@ from test_carried import BARE, CARRYING, WAITING, offences
 from test_old_disks import put_back
 
 from siteswitch.guard import Condition
+from siteswitch.journal.depot import Depot
 from siteswitch.journal.keeper import Keeper
-from siteswitch.journal.parcels import Depot
+from siteswitch.protocol import horizon
 from siteswitch.protocol.findings import End
+from siteswitch.protocol.levels import LEVEL
 from siteswitch.protocol.messages.keepers import Gossip
 from siteswitch.protocol.messages.parcels import Ship
 from siteswitch.protocol.operations import Failover, Reconcile, Rejoin, Resolve
@@ -94,7 +96,8 @@ async def rejoin_after_a_long_outage(changes, scene):
 @pytest.mark.parametrize(
     ("changes", "layout"), [(BARE, CARRYING), ({}, WAITING), ({}, CARRYING)], ids=["bare", "carried", "early"]
 )
-def test_it_tells_which_puts_were_early_though_the_journal_has_been_collected(changes, layout):
+def test_it_tells_which_puts_were_early_though_the_journal_has_been_collected(monkeypatch, changes, layout):
+    monkeypatch.setattr(horizon, "_RECORDED_FROM_LEVEL", LEVEL + 1)  # Only while an upgrade rolls can it have been.
     assert offences(partial(rejoin_after_a_long_outage, changes), replace(layout, journal_records=50)) == []
 
 

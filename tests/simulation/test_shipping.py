@@ -8,7 +8,7 @@ import pytest
 from steps import FILE, PAGE
 from test_carried import CARRYING, deliver_a_parcel_after_the_seal, keep_unsealed, offences, pin_an_open_file, squeeze
 
-from siteswitch.journal.parcels import Depot
+from siteswitch.journal.depot import Depot
 from siteswitch.protocol.journal import Carriage, Intent
 from siteswitch.protocol.messages.parcels import Delivered, Keep, Ship, Shipping
 from siteswitch.protocol.messages.scribes import Intend
