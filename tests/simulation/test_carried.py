@@ -16,6 +16,7 @@ from siteswitch.guard.write.uploads import Uploads
 from siteswitch.journal.depot import Depot
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol import early, writing
+from siteswitch.protocol.horizon import Horizon
 from siteswitch.protocol.journal import LANES, Carriage
 from siteswitch.protocol.messages.parcels import FetchParcels, Keep, Ship
 from siteswitch.protocol.messages.scribes import Confirm, Intend, Settle
@@ -647,7 +648,7 @@ SAFEGUARDS = {
     "it is no safer than its pins": (pin_an_open_file, admission, "as_one", lambda calls: Ship(calls[0].parcels)),
     "a seal stops parcels": (deliver_a_parcel_after_the_seal, Depot, "keep", keep_unsealed),
     "an empty keeper refills": (replace_a_keeper, Depot, "_fetch_lacking", lambda *_: asyncio.sleep(0)),
-    "a parcel outlives the lag": (replace_a_keeper, "siteswitch.journal.parcels.whole_through", lambda _: 1 << 62),
+    "a parcel outlives the lag": (replace_a_keeper, "siteswitch.journal.depot.horizon", lambda *_: Horizon(1 << 62)),
 }
 NEAR = replace(CARRYING, round_trip_seconds=0.01)
 

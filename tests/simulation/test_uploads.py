@@ -329,3 +329,34 @@ async def fail_over_and_rejoin(scene):
 @pytest.mark.parametrize("limit_s", [None, 3600])
 def test_with_a_limit_bare_puts_are_refused_from_a_failover_until_the_rejoin(limit_s):
     assert offences(fail_over_and_rejoin, replace(CARRYING, at_risk_seconds=limit_s)) == []
+
+
+async def restart_an_auditor_under_several_uploads(scene):
+    assert (await scene.put(**LARGE)).forwarded
+    puts = [scene.put(key, **LARGE) for key in FILES[:4]]
+    await asyncio.sleep(TRIP_S / 4)
+    scene.world.kill("west-auditor-0")
+    scene.ending.callback(scene.world.start, "west-auditor-0")
+    assert [put.forwarded for put in await asyncio.gather(*puts)] == [True] * 4
+
+
+@pytest.mark.parametrize("at_risk_seconds", [None, 0])
+def test_an_auditors_restart_makes_no_upload_bare_and_refuses_none(at_risk_seconds):
+    layout = replace(CARRYING, auditors=2, at_risk_seconds=at_risk_seconds)
+    assert offences(restart_an_auditor_under_several_uploads, layout) == []
+
+
+async def resend_puts_that_the_standby_lacks(scene):
+    forwarded = await scene.put(FILES[2], idempotent=True, **LARGE)
+    with scene.faults.stopped("west"):
+        await asyncio.sleep(3)
+        bare, carried = await scene.put(idempotent=True, **LARGE), await scene.put(PAGE, idempotent=True)
+        assert (forwarded.forwarded, bare.bare, carried.carried) == (True, True, True)
+        assert [(await scene.resend(put, "east")).bare for put in (forwarded, bare, carried)] == [False, True, False]
+        assert not (await scene.put(PAGE, deleted=True)).bare
+    await asyncio.sleep(10)
+    assert not (await scene.resend(bare, "east")).bare
+
+
+def test_a_resend_is_bare_for_as_long_as_a_failover_may_lose_it_and_a_delete_never_is():
+    assert offences(resend_puts_that_the_standby_lacks) == []

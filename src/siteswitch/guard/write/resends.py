@@ -4,14 +4,18 @@ The resend has the bytes, so it is acknowledged only once they are here. It stor
 give them up, and such an order is saved before it looks for the bytes. So at least one of the two sees the other.
 """
 
+import asyncio
 from contextlib import suppress
 
 from msgspec.structs import replace
 
 from siteswitch.guard.errors import ConditionFailed, OutcomeUnknown
+from siteswitch.network.calls import Unreachable
 from siteswitch.payload import Payload
 from siteswitch.protocol.basis import Lineage
+from siteswitch.protocol.journal import Carriage, State
 from siteswitch.protocol.keys import TRIAL, Body, Head, Key, Write
+from siteswitch.protocol.ledger import Ledger
 from siteswitch.protocol.lost_writes import Dossier, may_be_replayed
 from siteswitch.protocol.operations import Reconcile, Rejoin
 from siteswitch.protocol.originals import is_original
@@ -26,6 +30,8 @@ from siteswitch.stores.sharded import Stores
 
 _NEWEST_OPERATIONS = 200
 _WRITTEN_SINCE = "An earlier try was lost and given up, and the key was written after it."
+
+_JOURNAL_S = 1.0
 
 
 async def complete_first_try(site: Site, resend: Write, body: Payload) -> Write | None:
@@ -133,3 +139,21 @@ async def _may_be_given_up(site: Site, key: Key, head: Version) -> bool:
         loss.intent.request == giving_up(head)
         for loss in await site.stores.shard(key).lost([line.version for line in unended])
     )
+
+
+async def may_be_lost(site: Site, state: State | None, put: Write, version: Version) -> bool:
+    """A failover may lose the try that committed under this version, unless the standby or the journal has it."""
+    if not state or state.alone:
+        return True
+    standby, body = state.sites[site.peer_name], put.revision.body
+    mark = min(standby.marks.get("rows", 0), standby.marks.get(body.store if body else "rows", 0))
+    if standby.standing == "member" and not standby.has_stale_marks and mark >= version:
+        return False
+    with suppress(Unreachable, TimeoutError):
+        async with asyncio.timeout(_JOURNAL_S):
+            async for batch in site.journal.follow(Ledger(version - 1)):
+                if first := next((one for one in batch.committed if one.version == version), None):
+                    return first.carriage < Carriage.CARRIED
+                if batch.through >= version:
+                    break
+    return True

@@ -58,16 +58,16 @@ class _Lane:
         self._site, self.cell, self.store = site, cell, store
         self.window, self.changed = Pace(_FIRST_BYTES, _QUEUED_S, _MOST_BYTES), Signal()
         self.trails, self.wanted_at = False, -math.inf
-        self._has_failed, self._rest_s = False, _FIRST_REST_S
+        self._failed_at, self._rest_s = math.inf, _FIRST_REST_S
 
     def succeeded(self) -> None:
-        self._has_failed, self._rest_s = False, _FIRST_REST_S
+        self._failed_at, self._rest_s = math.inf, _FIRST_REST_S
 
-    def failed(self) -> None:
-        """One failure may be an auditor's restart, which the next upload does not meet."""
-        if self._has_failed:
+    def failed(self, began_at: float) -> None:
+        """An auditor's restart fails every upload that it had begun to take, and none that begins afterwards."""
+        if began_at > self._failed_at:
             self.fall_behind()
-        self._has_failed = True
+        self._failed_at = min(self._failed_at, clock.now())
 
     def fall_behind(self) -> None:
         if not self.trails:
@@ -85,7 +85,7 @@ class _Lane:
                 await asyncio.sleep(_FIRST_REST_S)
         finally:
             self.window.narrow()
-            self.trails = self._has_failed = False
+            self.trails, self._failed_at = False, math.inf
 
     async def _is_prompt(self) -> bool:
         site, began = self._site, clock.now()
@@ -102,7 +102,7 @@ class Upload:
         self._keeps_seat = keeps_seat
         self._site, self._lane, self._auditors = site, lane, site.auditors[site.peer_name]
         self._name, self._auditor = secrets.token_hex(12), ""
-        self._calls = Tasks()
+        self._calls, self._began_at = Tasks(), clock.now()
         self._sent = self._unanswered = 0
         self._depositing: asyncio.Task[bool] | None = None
         self._has_ended = False
@@ -142,7 +142,10 @@ class Upload:
             async with asyncio.timeout(LATE_S):
                 await lane.window.timed(self._call(call))
         except FAULTS as error:
-            (lane.fall_behind if isinstance(error, TimeoutError) else lane.failed)()
+            if isinstance(error, TimeoutError):
+                lane.fall_behind()
+            else:
+                lane.failed(self._began_at)
             self.close()
         else:
             lane.window.widen(size)
@@ -170,8 +173,11 @@ class Upload:
             lane.fall_behind()
         if not depositing.done() or depositing.cancelled():
             return False
-        (lane.failed if depositing.exception() else lane.succeeded)()
-        return not depositing.exception() and depositing.result() and self._keeps_seat()
+        if depositing.exception():
+            lane.failed(self._began_at)
+            return False
+        lane.succeeded()
+        return depositing.result() and self._keeps_seat()
 
     def note_late_parcel(self) -> None:
         self._lane.fall_behind()

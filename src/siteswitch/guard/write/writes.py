@@ -20,7 +20,7 @@ from siteswitch.guard.write.checks import Again, Checks, Shadowed, refusal
 from siteswitch.guard.write.evictions import Evictions
 from siteswitch.guard.write.exposure import Exposure
 from siteswitch.guard.write.parcels import Packer
-from siteswitch.guard.write.resends import complete_first_try, first_try_stands, judge_lost_tries
+from siteswitch.guard.write.resends import complete_first_try, first_try_stands, judge_lost_tries, may_be_lost
 from siteswitch.guard.write.unseen import expect_no_unseen_try
 from siteswitch.guard.write.uploads import Upload, Uploads
 from siteswitch.guard.write.waves import Job, Waves, time_stage
@@ -53,7 +53,7 @@ class Receipt(Struct, frozen=True):
     carried: bool = False
     """Its data is in the journal, so a failover will not lose it."""
     bare: bool = False
-    """A failover may lose it. None of these is true of a resend."""
+    """It is a put that a failover may lose. Of these four, a resend tells only this."""
     late: bool = False
     """It is bare because its parcel was not safe in time. That may yet arrive."""
     forwarded: bool = False
@@ -140,7 +140,7 @@ class Writer:
             verdict = await self._checks.preview(replace(put, condition=Condition(one_of=())))
         except (ConditionFailed, NotFound):
             first = await judge_lost_tries(self._stores, put, 0)
-            return Receipt(first) if first else None
+            return Receipt(first, bare=True) if first else None
         receipt = await self._repeat_answer(put, verdict.version, verdict.version, settled)
         return receipt if await first_try_stands(self._stores, put) else None
 
@@ -225,8 +225,8 @@ class Writer:
         assert job.verdict
         await self._acknowledge(job.version, job.waits, job.evicted, job.confirmed)
         is_safe, created = job.carriage >= Carriage.CARRIED, job.verdict.result == Result.CREATED
-        late = job.carriage == Carriage.SENT
-        return Receipt(job.version, created, is_safe and not upload, not is_safe, late, forwarded=bool(upload))
+        bare, late = not (is_safe or sent.revision.deleted), job.carriage == Carriage.SENT
+        return Receipt(job.version, created, is_safe and not upload, bare, late, forwarded=bool(upload))
 
     async def _send_on(self, course: _Course, put: Write, body: Payload | None) -> Upload | None:
         """Returns once the last piece has left, so that the intent holds no watermark up for as long as that takes.
@@ -288,7 +288,7 @@ class Writer:
         if verdict.result == Result.CONDITION_FAILED and (
             first := await judge_lost_tries(self._stores, write, verdict.version)
         ):
-            return Receipt(first)
+            return Receipt(first, bare=True)
         raise refusal(verdict.result)
 
     async def _earlier_replay(self, write: Write) -> Version:
@@ -329,7 +329,8 @@ class Writer:
         waits = waits_for(resend) & ~Wait.OUTCOME if made <= settled else waits_for(resend)
         confirmed = self.admission.confirm(made, Fate.COMMITTED) if Wait.OUTCOME in waits else None
         await self._acknowledge(version, waits, self._evict(resend, version), confirmed)
-        return Receipt(answer)
+        is_put = self._for_clients and not resend.revision.deleted
+        return Receipt(answer, bare=is_put and await may_be_lost(self._site, self._holder.state, resend, made))
 
     async def acknowledge_delete(self, version: Version, timeout_s: float) -> None:
         """Every commit that has attempted a delete ends here. Once this returns, the journal is in a
