@@ -12,6 +12,7 @@ import msgspec
 from siteswitch.guard.guard import _request
 from siteswitch.guard.write import unseen
 from siteswitch.guard.write.admission import Admission
+from siteswitch.protocol import horizon
 from siteswitch.protocol.election import Ballot
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.clients import FILES, PAGES
@@ -32,6 +33,11 @@ def acknowledge_early(patch):
     """As a guard of release 0.5.0 or before, if it died just after it had answered: no scribe hears of the commit."""
     patch.setattr(Admission, "settle", lambda *_: None)
     patch.setattr(Admission, "confirm", lambda *_: asyncio.sleep(0, True))
+
+
+def erase_as_an_earlier_release(patch):
+    """Up to 0.7.0, only a failover's report stopped the erasing. Those keepers run on while an upgrade rolls."""
+    patch.setattr(horizon, "is_retaining", lambda state: bool(state.failover))
 
 
 def open_as_an_earlier_release(*arguments):

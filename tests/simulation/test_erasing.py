@@ -5,20 +5,15 @@ import copy
 from dataclasses import replace
 
 import pytest
-from steps import FILE, PAGE, until, write
+from steps import FILE, PAGE, erase_as_an_earlier_release, until, write
 from test_carried import offences
 
-from siteswitch.protocol import horizon
 from siteswitch.protocol.operations import Failover, Reconcile, Rejoin
 from siteswitch_lab.simulation.clients import FILES
 from siteswitch_lab.simulation.layout import ALL, Layout
 
 CARRIED = Layout(carry_bytes=ALL, replication="journal")
 HELD = "Nothing is erased until"
-
-
-def retain_only_during_a_report(patch):
-    patch.setattr(horizon, "is_retaining", lambda state: bool(state.failover))
 
 
 async def bring_the_witness_back_after_a_lone_failover(scene):
@@ -52,7 +47,7 @@ async def bring_the_witness_back_after_a_lone_failover(scene):
 
 def test_a_witness_that_returns_keeps_the_only_copy_of_a_put(monkeypatch):
     assert offences(bring_the_witness_back_after_a_lone_failover, CARRIED) == []
-    retain_only_during_a_report(monkeypatch)
+    erase_as_an_earlier_release(monkeypatch)
     broken = offences(bring_the_witness_back_after_a_lone_failover, CARRIED)
     assert any("erased the last copy" in why for _, why in broken)
 
@@ -85,7 +80,7 @@ async def give_up_while_the_writers_database_is_down(scene):
 def test_a_give_up_keeps_what_would_refill_a_store_that_is_down(monkeypatch):
     layout = replace(CARRIED, journal_records=20)
     assert offences(give_up_while_the_writers_database_is_down, layout) == []
-    retain_only_during_a_report(monkeypatch)
+    erase_as_an_earlier_release(monkeypatch)
     with pytest.raises(AssertionError, match="unavailable"):
         offences(give_up_while_the_writers_database_is_down, layout)
 

@@ -9,7 +9,7 @@ from unittest import mock
 
 import pytest
 from msgspec.structs import replace
-from steps import until
+from steps import erase_as_an_earlier_release, until
 
 from siteswitch.adoption.connections import carrying
 from siteswitch.operations import rejoin
@@ -267,6 +267,8 @@ def voided_places_not_recalled(patch):
     ids=lambda value: getattr(value, "__name__", ""),
 )
 def test_transactions_stay_whole_with_each_safeguard_and_do_not_without(monkeypatch, remove, script, layout):
+    if script in (apply_a_transaction_in_the_rival_s_void_range, delete_a_row_in_the_rival_s_void_range):
+        erase_as_an_earlier_release(monkeypatch)
     assert run_script(partial(warmed_up, script), layout).offences == []
     remove(monkeypatch.setattr)
     assert "whole_transactions" in dict(run_script(partial(warmed_up, script), layout).offences)

@@ -5,9 +5,8 @@ import copy
 from functools import partial
 
 import pytest
-from steps import FILE, PAGE, until, write
+from steps import FILE, PAGE, erase_as_an_earlier_release, until, write
 
-from siteswitch.protocol import horizon
 from siteswitch.protocol.journal import SiteState, whole_through
 from siteswitch.protocol.operations import Failover, Reconcile
 from siteswitch_lab.simulation.application import KIND, transact
@@ -52,7 +51,7 @@ async def give_up_the_old_site_after_a_restore(world, clients, faults, operator)
 def test_the_journal_is_not_collected_on_the_marks_of_a_database_s_earlier_life(monkeypatch):
     run = partial(run_script, give_up_the_old_site_after_a_restore, Layout(journal_records=20))
     assert run().offences == []
-    monkeypatch.setattr(horizon, "is_retaining", lambda state: bool(state.failover))  # It would hide the difference.
+    erase_as_an_earlier_release(monkeypatch)  # The hold would hide the difference.
     assert run().offences == []
     monkeypatch.setattr(SiteState, "verified", property(lambda site: whole_through(site.marks)))
     with pytest.raises(AssertionError, match=GONE):

@@ -3,9 +3,8 @@
 import asyncio
 import contextlib
 
-from steps import PAGE, until, write
+from steps import PAGE, erase_as_an_earlier_release, until, write
 
-from siteswitch.protocol import horizon
 from siteswitch.protocol.operations import Failover, Rejoin
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
@@ -41,6 +40,5 @@ async def collect_a_row_while_alone(world, clients, faults, operator):
 
 
 def test_a_row_that_the_rival_collected_is_no_sign_of_a_restore(monkeypatch):
-    """Releases up to 0.7.0 collected while the other site was fenced, and their databases still rejoin."""
-    monkeypatch.setattr(horizon, "is_retaining", lambda state: bool(state.failover))
+    erase_as_an_earlier_release(monkeypatch)
     assert run_script(collect_a_row_while_alone, Layout(revisions=1)).offences == []

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import copy
 
-from steps import FILE, PAGE, until, write
+from steps import FILE, PAGE, erase_as_an_earlier_release, until, write
 from test_transactions import WEB, run
 
 from siteswitch.operations import rejoin
@@ -103,6 +103,7 @@ def test_a_rival_s_void_keeps_no_put_in_doubt_once_every_place_has_told_of_it():
 
 def test_the_writes_in_a_rival_s_void_reach_it_though_the_journal_has_been_collected(monkeypatch):
     """Seen in seed 239. The rival's marks pass over them, and the keepers may then collect them at once."""
+    erase_as_an_earlier_release(monkeypatch)
 
     async def script(world, clients, faults, operator):
         async def once_collected(site, state):
