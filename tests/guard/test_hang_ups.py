@@ -1,6 +1,8 @@
 """What a write's terms say of its client, on a real connection."""
 
 import asyncio
+import select
+import socket
 
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
@@ -26,3 +28,18 @@ async def test_a_client_has_hung_up_once_its_connection_is_closed():
             await asyncio.sleep(0.01)
         assert has_hung_up()
         freed.set()
+
+
+async def test_a_hang_up_is_seen_before_the_server_has_read_it():
+    seen = asyncio.Queue()
+
+    async def handle(request):
+        client.close()
+        select.select([request.transport.get_extra_info("socket")], [], [])
+        seen.put_nowait(write_terms(request)["has_hung_up"]())
+        return web.Response()
+
+    async with RawTestServer(handle) as server:
+        client = socket.create_connection((server.host, server.port))
+        client.sendall(b"DELETE /pages/a HTTP/1.1\r\nHost: a\r\n\r\n")
+        assert await seen.get()

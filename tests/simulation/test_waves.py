@@ -4,17 +4,20 @@ import asyncio
 from collections import Counter
 from dataclasses import replace
 from functools import partial
+from unittest import mock
 
 import pytest
 from test_carried import CARRYING, offences
 
 from siteswitch.guard import Condition, GuardError, NotFound, OutcomeUnknown, Payload, Receipt, Unavailable
+from siteswitch.guard.write.admission import Admission
 from siteswitch.guard.write.writes import DEADLINE_S
 from siteswitch.protocol import writing
 from siteswitch.protocol.journal import Fate
 from siteswitch.protocol.keys import key_hash
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.scribes import Intend
+from siteswitch.protocol.recent_puts import RecentPuts
 
 WEB, BODY = "east-web-0", Payload(b"<p>text</p>")
 
@@ -235,3 +238,61 @@ async def outlast_the_client(kind, is_watched, scene):
 @pytest.mark.parametrize("kind", WRITES)
 def test_a_write_whose_client_has_hung_up_replaces_no_later_one(kind, is_watched):
     assert offences(partial(outlast_the_client, kind, is_watched), replace(CARRYING, web_processes=2)) == []
+
+
+async def lose_the_site_as_an_abandoned_delete_is_numbered(held_at, without, scene):
+    """The delete is held until its client has hung up and put the key again. No refusal of it reaches the journal."""
+    intend = Admission.intend
+    if without == "the look":
+        scene.ending.enter_context(mock.patch.object(Admission, "intend", lambda self, asked, _: intend(self, asked)))
+    elif without:
+        scene.ending.enter_context(mock.patch.object(RecentPuts, "since", return_value=()))
+    await ask(scene, put)
+    freed, gone = asyncio.Event(), []
+
+    async def hold(node, message, real):
+        if bool(message.intents) == (held_at == "its intent") and scene.world.loop.current.name == WEB:
+            await freed.wait()
+        return await real()
+
+    scene.intercept(Intend, hold)
+    first = asyncio.create_task(ask(scene, partial(WRITES["delete"], has_hung_up=lambda: gone)))
+    await asyncio.sleep(1)
+    gone.append(True)
+    second = await ask(scene, put, "east-web-1")
+    await asyncio.sleep(0.5)
+    scene.lose_outcomes()
+    freed.set()
+    await asyncio.wait([first], timeout=0.5)
+    first.cancel()
+    async with scene.failed_over():
+        found = await ask(scene, lambda guard: guard.get("page", "a"), "west-web-0")
+    is_kept = not isinstance(found, NotFound) and found.version == second.version
+    assert is_kept == (not without or (held_at, without) == ("its preview", "the scribe's comparison"))
+
+
+@pytest.mark.parametrize("held_at", ["its preview", "its intent"])
+@pytest.mark.parametrize("without", [None, "the look", "the scribe's comparison"])
+def test_a_failover_applies_no_abandoned_delete_to_a_later_put(held_at, without):
+    script = partial(lose_the_site_as_an_abandoned_delete_is_numbered, held_at, without)
+    assert offences(script, replace(CARRYING, web_processes=2)) == []
+
+
+async def delete_a_busy_key(scene):
+    async def put_on():
+        while True:
+            puts.append(asyncio.create_task(ask(scene, put, "east-web-1")))
+            await asyncio.sleep(1 / 200)
+
+    puts, putting = [], asyncio.create_task(put_on())
+    for _ in range(10):
+        await asyncio.sleep(0.3)
+        began = asyncio.get_running_loop().time()
+        assert isinstance(await ask(scene, partial(WRITES["delete"], has_hung_up=bool)), Receipt)
+        assert asyncio.get_running_loop().time() - began < 0.5
+    putting.cancel()
+    await asyncio.gather(*puts)
+
+
+def test_the_puts_of_a_busy_key_do_not_starve_its_deletes():
+    assert offences(delete_a_busy_key, replace(CARRYING, web_processes=2)) == []

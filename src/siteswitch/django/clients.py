@@ -4,13 +4,13 @@ gunicorn runs every request in its queue, even minutes after the client has give
 """
 
 import math
-import select
 import socket
 import struct
 import time
 from collections.abc import Mapping
 
 from siteswitch.guard import Unavailable
+from siteswitch.network.hang_ups import has_closed
 
 _LONG_WAIT_S, _DRAINED_S = 5.0, 1.0
 _ONE_WINDOW_BYTES = 16 << 10
@@ -21,9 +21,7 @@ _LAST_DATA_MS = struct.Struct("52xI")
 
 def expect_client(client: socket.socket) -> None:
     """A write that was given up must not replace one that has been acknowledged since."""
-    hang_ups = select.poll()
-    hang_ups.register(client, select.POLLRDHUP)
-    if hang_ups.poll(0):
+    if has_closed(client.fileno()):
         raise Unavailable("The client has hung up.")
 
 

@@ -11,6 +11,7 @@ from aiohttp import web
 
 from siteswitch.frontends.http.problems import Problem
 from siteswitch.guard import Condition, arguments, parse_version, show_version
+from siteswitch.network.hang_ups import has_closed
 from siteswitch.protocol.keys import MAX_NAME_BYTES
 
 MAX_IDEMPOTENCY_KEY_LENGTH = 1024
@@ -31,7 +32,8 @@ def etag(version: int) -> str:
 
 
 def has_hung_up(request: web.BaseRequest) -> bool:
-    return request.transport is None or request.transport.is_closing()
+    transport = request.transport
+    return transport is None or transport.is_closing() or has_closed(transport.get_extra_info("socket").fileno())
 
 
 def write_terms(request: web.BaseRequest, actor_header: str = "Siteswitch-Actor") -> Terms:

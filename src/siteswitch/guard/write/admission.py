@@ -13,7 +13,7 @@ from siteswitch.guard.lease import Lease
 from siteswitch.network.calls import NotDelivered, Restarting, Unreachable
 from siteswitch.protocol.basis import follows_puts
 from siteswitch.protocol.journal import Carriage, Fate, Intent, is_held
-from siteswitch.protocol.keys import SLOWEST_BYTES_PER_S, Key
+from siteswitch.protocol.keys import SLOWEST_BYTES_PER_S
 from siteswitch.protocol.messages import Call, Reply
 from siteswitch.protocol.messages.parcels import Ship, as_one
 from siteswitch.protocol.messages.scribes import Admitted, Carry, Confirm, Intend, Settle
@@ -38,6 +38,8 @@ _CONFIRMED_S = 10.0
 """Long enough for a site's only scribe to be restarted."""
 _AGAIN_S = 0.05
 _SAFE_REFUSAL_S = 4.0
+_MOST_OUTRUNS = 3
+"""After these, the deletes of busy keys no longer hold up the others of their call."""
 
 
 class Numbered(NamedTuple):
@@ -53,8 +55,13 @@ def _numbered(reply: Admitted) -> list[Numbered]:
 
 
 class _Contended(Exception):
-    def __init__(self, keys: Sequence[Key]) -> None:
-        self.keys = set(keys)
+    def __init__(self, reply: Admitted) -> None:
+        self.keys, self.is_outrun = set(reply.contended), bool(reply.newest_put)
+        """Otherwise only conditional deletes are concerned."""
+
+
+class _HungUp(Exception):
+    """One of the call's clients has, and the call has not been sent."""
 
 
 class Admission:
@@ -68,17 +75,42 @@ class Admission:
         self._storing: set[Version] = set()
         self._telling: asyncio.Task[None] | None = None
         self._relaying = Breaker(1.0, 10.0)
+        self._newest_put: Version = 0
 
     async def pass_hold(self, intent: Intent) -> None:
         if self._is_held(intent) and not await self._lease.changed.until(lambda: not self._is_held(intent), _HELD_S):
             raise Unavailable("A planned switch is holding back the largest writes until the other site has caught up.")
 
-    async def intend(self, intents: list[Intent]) -> Sequence[Numbered | None]:
+    async def intend(
+        self, intents: list[Intent], has_hung_up: Callable[[int], bool] = lambda _: False
+    ) -> Sequence[Numbered | None]:
         """Returns once they are safe. They are all deletes, all bare puts, or all carried, for which `ship` waits.
 
-        None for a conditional delete that must wait for a put's outcome. See `follows_puts`.
+        None for one whose client has hung up, which is asked by its index before each attempt. None too for a delete
+        that a put stands in the way of: see `follows_puts` and `recent_puts`.
         """
-        return await (self._admit_deletes if intents[0].deleted else self._admit_puts)(intents)
+        left, outruns = list(range(len(intents))), 0
+
+        def call(wanted: list[Intent], attempt: str = "") -> Intend:
+            seen = self._newest_put  # Before the look, or a put that follows the hang-up could be among those seen.
+            if any(map(has_hung_up, left)):
+                raise _HungUp
+            return Intend(wanted, attempt, seen if wanted[0].deleted else None)
+
+        while left:
+            try:
+                admit = self._admit if intents[0].deleted else self._admit_puts
+                numbered = dict(zip(left, _numbered(await admit([intents[n] for n in left], call)), strict=True))
+                return [numbered.get(n) for n in range(len(intents))]
+            except _HungUp:
+                left = [n for n in left if not has_hung_up(n)]
+            except _Contended as contended:
+                outruns += contended.is_outrun
+                if not contended.is_outrun:
+                    left = [n for n in left if not (intents[n].key in contended.keys and follows_puts(intents[n]))]
+                elif outruns > _MOST_OUTRUNS:
+                    left = [n for n in left if intents[n].key not in contended.keys]
+        return [None] * len(intents)
 
     async def ship(self, calls: list[Ship]) -> Sequence[Carriage | None]:
         """How each put is carried, once its intent is safe. None if that is not known to be."""
@@ -207,21 +239,13 @@ class Admission:
             self._tell_scribes(call)
         return [None] * len(fates)
 
-    async def _admit_puts(self, intents: list[Intent]) -> Sequence[Numbered]:
-        for reply in await self._through_relay(Intend(intents)):
+    async def _admit_puts(self, intents: list[Intent], call: Callable[..., Intend]) -> Admitted:
+        for reply in await self._through_relay(call(intents)) if self._lease.relay else ():
             if reply.answer == "yes":
-                return _numbered(reply)
+                return reply
             if reply.answer == "elsewhere":  # The scribe is fencing, and must not be asked again by every guard.
                 raise self._redirect()
-        return _numbered(await self._admit(intents))
-
-    async def _admit_deletes(self, intents: list[Intent]) -> Sequence[Numbered | None]:
-        try:
-            return _numbered(await self._admit(intents)) if intents else []
-        except _Contended as contended:
-            free = [not (follows_puts(intent) and intent.key in contended.keys) for intent in intents]
-        versions = iter(await self._admit_deletes(list(itertools.compress(intents, free))))
-        return [next(versions) if is_free else None for is_free in free]
+        return await self._admit(intents, call)
 
     async def _through_relay(self, call: Call[Reply]) -> list[Reply]:
         """The reply, if there is one. It is not waited for once the relay or the scribe has been replaced."""
@@ -257,7 +281,7 @@ class Admission:
                 attempt = f"{self._name} {next(self._attempts)}" if decisive else ""
                 try:
                     reply = await self._ask(scribe, call(intents, attempt))
-                    answer = reply.answer
+                    answer, self._newest_put = reply.answer, max(self._newest_put, reply.newest_put)
                 except Unreachable as error:
                     answer = "not_me" if isinstance(error, NotDelivered) else "unknown"
                     if isinstance(error, Restarting):
@@ -269,7 +293,7 @@ class Admission:
                 if answer == "elsewhere":
                     raise self._redirect()
                 if answer == "contended":
-                    raise _Contended(reply.contended)
+                    raise _Contended(reply)
                 if answer == "overloaded":
                     raise Unavailable("This site cannot record writes just now: it is cut off or overloaded.")
                 if answer == "alone":

@@ -245,15 +245,16 @@ class Waves:
             self._go_on([job])
 
     async def _intend(self, jobs: list[Job]) -> Sequence[Numbered | None]:
-        return await self._admission.intend([job.intent for job in jobs])
+        return await self._admission.intend([job.intent for job in jobs], lambda index: _has_hung_up(jobs[index]))
 
     def _numbered(self, job: Job, numbered: Numbered | None) -> None:
+        if has_hung_up := _has_hung_up(job):
+            job.error = Unavailable("The client has hung up.")
         if not numbered:
-            job.error = Again("a put of the key has yet to end")
+            job.error = job.error or Again("a put of the key is in its way")
             job.failed(surely=True)
             return
-        if _has_hung_up(job):
-            job.error = Unavailable("The client has hung up.")
+        if has_hung_up:
             job.give_up()
         job.numbered(*numbered)
         if not job.carriage:
