@@ -9,6 +9,8 @@ import sys
 import time
 import urllib.error
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
 
 import psycopg
 import pytest
@@ -329,6 +331,62 @@ def test_check_names_a_client_that_a_restarted_cache_would_not_refuse(app, gatew
         with redis.Redis.from_url(cache_url(app.lab, app.writer)) as unfenced:
             unfenced.get("page")
             assert ["siteswitch-db1" in each["fix"] for each in named()] == [True]
+
+
+SNAPSHOT = "ISOLATION LEVEL REPEATABLE READ"
+OPENINGS = {
+    "read committed": [],
+    "by default": [f"SET SESSION CHARACTERISTICS AS TRANSACTION {SNAPSHOT}"],
+    "in a block": [f"BEGIN {SNAPSHOT}"],
+    "serializable": ["BEGIN ISOLATION LEVEL SERIALIZABLE"],
+    "after a listen": [f"BEGIN {SNAPSHOT}", "LISTEN news"],
+}
+DELETES = {
+    "delete": "DELETE FROM notes WHERE name = 'revoked'",
+    "key used again": "DELETE FROM notes WHERE name = 'revoked'; INSERT INTO notes VALUES ('revoked', -2)",
+}
+
+
+@pytest.mark.parametrize("delete", DELETES)
+@pytest.mark.parametrize("opening", OPENINGS)
+def test_no_read_shows_a_row_whose_delete_has_been_acknowledged(app, gateways, opening, delete):
+    """The standby gets the delete only once its read has begun. A read may be refused, as if the site were cut off."""
+    question, auditors = "SELECT count(*) FROM notes WHERE n = %s", app.lab.nodes(app.standby, "auditor")
+
+    def count(connection):
+        return connection.execute(question, [-1]).fetchone()[0]
+
+    def has_arrived():
+        with gateways.connect(app.standby) as connection:
+            return count(connection)
+
+    with ExitStack() as stack:
+        writer, *readers = (
+            stack.enter_context(closing(gateways.connect(site, autocommit=True))) for site in (app.writer, *SITES)
+        )
+        writer.execute("INSERT INTO notes VALUES ('revoked', -1) ON CONFLICT (name) DO UPDATE SET n = -1")
+        wait_for(app.lab.folder, "the row", has_arrived, retry=(psycopg.OperationalError,))
+        for reader, statement in itertools.product(readers, OPENINGS[opening]):
+            reader.execute(statement)
+        pool = stack.enter_context(ThreadPoolExecutor())
+        app.lab.pause(*(node.name for node in auditors))
+        try:
+            writer.execute(DELETES[delete])
+            reads = [pool.submit(count, reader) for reader in readers]
+            time.sleep(0.2)
+        finally:
+            app.lab.resume(*(node.name for node in auditors))
+        for read in reads:
+            assert getattr(read.exception(), "sqlstate", None) == "57P03" or read.result() == 0
+        writer.execute(DELETES["delete"])
+
+
+def test_the_standby_s_cache_admits_the_application_and_keeps_nothing(app, gateways):
+    at = {site: redis.Redis.from_url(cache_url(app.lab, site, "siteswitch-db1")) for site in SITES}
+    with at[app.writer] as writers, at[app.standby] as standbys:
+        assert writers.set("page", "old") and standbys.set("page", "old")
+        wait_for(app.lab.folder, "an empty cache", lambda: not standbys.exists("page"))
+        assert writers.getdel("page") == b"old"
 
 
 def passes_at_once(gateways, site):

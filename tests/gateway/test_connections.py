@@ -177,8 +177,11 @@ async def test_an_unknown_outcome_closes_the_connection(gateway):
 
     async with connect(gateway.port) as raw:
         gateway.after_commit = fail
-        [only] = await raw.ask(b"INSERT INTO t VALUES (1)")
-        assert errors([only]) == ["FATAL 08007"]
+        error, ready = await raw.ask(b"INSERT INTO t VALUES (1)")
+        assert errors([error]) == ["FATAL 08007"]
+        # Go's lib/pq would send the statement again after any other severity, or without a ReadyForQuery.
+        assert (wire.fields(error)[b"S"], ready[0]) == (b"ERROR", wire.READY)
+        assert await raw.until() == []
 
 
 async def test_each_statement_is_checked_though_its_transaction_is_open(gateway):

@@ -54,9 +54,13 @@ class Carried(NamedTuple):
     """Its values. They are lacking, or cut short, once both sites have verified them."""
 
 
-def intent_for(rows: Sequence[tuple[str, str, bool]], sealed_actor: bytes = b"") -> Intent:
-    """Each row is a kind, a name and whether it is deleted. If any is, the first must be: readers hear only of that."""
+def intent_for(rows: Sequence[tuple[str, str, bool]], sealed_actor: bytes = b"", *, reuses: bool = False) -> Intent:
+    """Each row is a kind, a name and whether it is deleted. If any is, the first must be: readers hear only of that.
+
+    They hear in the same way of one that `reuses` a key which it has deleted, and wait for its first row.
+    """
     kind, name, deleted = rows[0]
+    deleted = deleted or reuses
     names = zlib.compress(msgspec.msgpack.encode(rows), 1)
     return Intent((kind, name), deleted=deleted, part=1, parts=len(rows), names=names, sealed_actor=sealed_actor)
 
@@ -130,7 +134,11 @@ def is_row(key: Key) -> bool:
 
 def follows_a_delete(row: Revision) -> bool:
     """Its transaction deleted the key, and then used it again. See `with_delete` in the tables' carrying.sql."""
-    return is_row(row.key) and row.data.endswith(_ANEW)
+    return is_row(row.key) and is_anew(row.data)
+
+
+def is_anew(data: bytes) -> bool:
+    return data.endswith(_ANEW)
 
 
 def plain_data(row: Revision) -> bytes:

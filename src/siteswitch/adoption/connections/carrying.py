@@ -19,7 +19,7 @@ from siteswitch.protocol.adoptions import Numbers
 from siteswitch.protocol.journal import Fate, Intent, Placement
 from siteswitch.protocol.messages.scribes import Amend, AwaitEarlier, Carry, Conclude, Extend, NoteTables
 from siteswitch.protocol.messages.sequels import BeginSequel, EndSequel, KeepSequel
-from siteswitch.protocol.transactions import DELETED_SINCE, MAX_BYTES, intent_for
+from siteswitch.protocol.transactions import DELETED_SINCE, MAX_BYTES, intent_for, is_anew
 from siteswitch.protocol.versions import Version, epoch_of
 from siteswitch.runtime import clock, sealing
 from siteswitch.runtime.retry import persist
@@ -79,7 +79,9 @@ async def carry(
     tries = Tries()
     try:
         key = await on_loop(Transactions.prepare)
-        intent = intent_for([(kind, name, not data) for kind, name, data in rows], sealing.seal_actor(key, actor))
+        reuses = any(is_anew(data) for _, _, data in rows) and await on_loop(Transactions.readers_await_reuse)
+        names = [(kind, name, not data) for kind, name, data in rows]
+        intent = intent_for(names, sealing.seal_actor(key, actor), reuses=reuses)
         size = sum(len(data) for _, _, data in rows)
         seal = partial(sealing.seal, key, intent.names, [data for _, _, data in rows])
         sealed = seal() if size <= _SMALL_BYTES else await on_loop(lambda _: asyncio.to_thread(seal))
@@ -177,6 +179,10 @@ class Transactions:
                     raise Unavailable("This site's auditors have not made a key to seal transactions with yet.")
                 await asyncio.sleep(0.1)
         return self._key
+
+    async def readers_await_reuse(self) -> bool:
+        """The SQL of release 0.7.0 would wait for a tombstone, which a key that is used again never gets."""
+        return bool((state := self._lease.holder.state) and state.level >= 2)
 
     async def _floors(self) -> Floors:
         """Without them, a database that has gone backwards would pass."""

@@ -20,6 +20,8 @@ from siteswitch.site import Site
 from siteswitch.stores.base import Floors
 
 _PATIENCE_S = 1.0
+_REPAIRS = "(repairs)"
+"""Among the tokens. See `outdate_caches` in the tables' carrying.sql."""
 
 
 class View(Struct, frozen=True):
@@ -31,22 +33,29 @@ class View(Struct, frozen=True):
     """For each adopted kind. It changes whenever one of its keys is deleted, or is changed here by the harness."""
     server: str = ""
     """The server that was checked, as `SERVER_SQL` names it. The check says nothing of a connection to another."""
+    repairs: str = ""
+    """At the writer, it changes whenever the harness changes rows of any table, as a rejoin or a choice does."""
 
 
 class Viewer:
     def __init__(self, site: Site, lease: Lease) -> None:
         self._site, self._lease, self._holder = site, lease, lease.holder
         self._checks = Batcher(site.tasks, self._check, at_once=2)
-        self._checked = -1
+        self._checked: tuple[int, View | None] = -1, None
+        """How much the lease had heard when the last check began, and what that found. Other threads read it."""
         self.era = self.server = ""
-        """As the last check found them."""
+        """As the last check found them. This era also turns at each repair, for a cache that knows of no tokens."""
 
     def is_current(self) -> bool:
-        """Whether the last check still stands: the lease holds, and has brought no news since that check began.
+        return self.current() is not None
+
+    def current(self) -> View | None:
+        """The last check's, if that still stands: the lease holds, and has brought no news since that check began.
 
         A delete is acknowledged only once this process has heard of it, or its lease has run out.
         """
-        return self._checked == self._lease.heard and self._lease.valid
+        heard, view = self._checked
+        return view if heard == self._lease.heard and self._lease.valid else None
 
     async def view(self) -> View:
         if not self._lease.valid:
@@ -59,9 +68,9 @@ class Viewer:
         try:
             view = await self._look()
         except BaseException:
-            self._checked = -1
+            self._checked = -1, None
             raise
-        self._checked, self.era, self.server = heard, view.era, view.server
+        self._checked, self.era, self.server = (heard, view), view.era + view.repairs, view.server
         return [view] * len(askers)
 
     async def _look(self) -> View:
@@ -94,4 +103,7 @@ class Viewer:
         era = f"{state.operation}.{state.promoted:d}.{max(here.rolled_back, here.required.get(TABLES_CACHE, 0))}"
         era += f".{standing.uninstalled}" if standing.uninstalled else ""
         unsure = {delete.key[0]: secrets.token_hex(8) for delete in unapplied}
-        return View(era, (standing.tokens or {}) | unsure, standing.server)
+        tokens = (standing.tokens or {}) | unsure
+        repairs = tokens.pop(_REPAIRS, "")
+        # A gateway of release 0.7.0 would take the other's era for a stale one, and each would empty the cache in turn.
+        return View(era, tokens, standing.server, repairs if writes and state.level >= 2 else "")

@@ -1,4 +1,7 @@
-"""Empties the application's cache whenever what it was filled from may have changed behind its back."""
+"""Empties the application's cache whenever what it was filled from may have changed behind its back.
+
+That is after a move, a restore or a repair. At the standby it is all the time, since nothing evicts there.
+"""
 
 import asyncio
 import secrets
@@ -18,6 +21,7 @@ from siteswitch.stores.base import StoreError
 
 _PROBE_S = 0.25
 _WATCH_S = 0.5
+_AGAIN_S = 0.005
 
 
 class CacheEmptyingGuard(Guard):
@@ -31,6 +35,7 @@ class CacheEmptyingGuard(Guard):
         self._where = f"{site.name} application's cache"
         super().__init__(site, secrets.token_hex(8))
         site.tasks.spawn(repeat("watching the application's cache", self._watch, _WATCH_S))
+        site.tasks.spawn(repeat("keeping the standby's cache empty", self._keep_empty, _AGAIN_S))
         self.health.need(self._cache_problems)
 
     def may_read(self) -> bool:
@@ -71,6 +76,15 @@ class CacheEmptyingGuard(Guard):
         with suppress(Unavailable, RedisError):
             await self.view()
             await self._empty_once()
+
+    async def _keep_empty(self) -> None:
+        """At each renewal of the lease, and so as soon as it hears of a delete. An application may run at the standby,
+        and would stop if its cache refused it. Only a valid lease shows that this site has not become the writer."""
+        lease, heard = self._lease, self._lease.heard
+        if lease.valid and (state := lease.holder.state) and state.writer != self._site.name:
+            with suppress(RedisError):  # `_cache_problems` names it.
+                await self._cache.empty_again()
+        await lease.changed.until(lambda: lease.heard != heard, _WATCH_S)
 
     async def _cache_problems(self) -> list[Problem]:
         if failed := await attempt(self._where, "FLUSHDB", self._try_cache()):

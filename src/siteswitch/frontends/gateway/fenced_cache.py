@@ -23,13 +23,19 @@ log = logging.getLogger(__name__)
 MARKER = "siteswitch:era"
 """It names the run of the server and the era in which the cache was last emptied."""
 _KEYS = [MARKER, "siteswitch:no cluster"]
-"""They are in two slots, so a cluster refuses both scripts. `FLUSHDB` would empty only one of its nodes."""
+"""They are in two slots, so a cluster refuses each script. `FLUSHDB` would empty only one of its nodes."""
 _EMPTY_ONCE = """
     local marker = string.match(redis.call('INFO', 'server'), 'run_id:(%x+)') .. ' ' .. ARGV[1]
     if redis.call('GET', KEYS[1]) == marker then return 0 end
     redis.call('FLUSHDB', 'ASYNC')
     redis.call('SET', KEYS[1], marker)
     return 1"""
+_EMPTY_AGAIN = """
+    local marker = redis.call('GET', KEYS[1])
+    if marker then
+        redis.call('FLUSHDB', 'ASYNC')
+        redis.call('SET', KEYS[1], marker)
+    end"""
 _MAY_EMPTY = """
     redis.call('INFO', 'server')
     redis.call('GET', KEYS[1])
@@ -107,6 +113,10 @@ class FencedCache:
                 self._refusal = ""
             except ResponseError as refusal:
                 self._refusal = f"the server's file may have the user {self.user} on: {refusal}"
+
+    async def empty_again(self) -> None:
+        """In the era in which it was last emptied."""
+        await self._redis.register_script(_EMPTY_AGAIN)(_KEYS)
 
     async def try_emptying(self) -> None:
         await self._redis.register_script(_MAY_EMPTY)(_KEYS)

@@ -211,9 +211,11 @@ BEGIN
 END $$;
 
 -- The application has not made this transaction's changes, so it has evicted nothing from its cache for them.
+-- The token of '(repairs)' stands for all such changes, for a cache that cannot tell its entries apart.
 CREATE FUNCTION outdate_caches() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-    INSERT INTO pending SELECT DISTINCT 'removed', kind FROM pending WHERE xid = pg_current_xact_id() AND what = 'changed';
+    INSERT INTO pending SELECT DISTINCT 'removed', kind FROM pending WHERE xid = pg_current_xact_id() AND what = 'changed'
+    UNION ALL VALUES ('removed', '(repairs)');
 END $$;
 
 CREATE FUNCTION check_at_once() RETURNS void LANGUAGE plpgsql AS $$

@@ -310,7 +310,7 @@ BEGIN
                 UPDATE placings SET count = count + 1;
                 PERFORM note_trailing();
                 -- The application has not made this change, so it has evicted nothing from its cache for it.
-                INSERT INTO pending VALUES ('removed', of_kind);
+                INSERT INTO pending VALUES ('removed', of_kind), ('removed', '(repairs)');
                 PERFORM watch();
             END IF;
             PERFORM swap_settings(usual);
@@ -451,9 +451,10 @@ BEGIN
     ELSIF is_half_restored() THEN
         RAISE '%', unfinished_restore();
     END IF;
-    unapplied := ARRAY(
+    unapplied := ARRAY(  -- A transaction that used its deleted keys again has left no tombstone.
         SELECT v FROM unnest(keys, versions) d (k, v)
-        WHERE coalesce((SELECT last_delete FROM heads WHERE key = k), 0) < v
+        WHERE coalesce((SELECT CASE WHEN substr(k, 1, 6) = 'table:' THEN version ELSE last_delete END
+                        FROM heads WHERE key = k), 0) < v
           AND NOT EXISTS (SELECT FROM losses WHERE version = v OFFSET 0));
     tokens := (SELECT coalesce(jsonb_object_agg(kind, coalesce(token, '')), '{}')
                FROM (SELECT kind, string_agg(token::text, '+' ORDER BY token) AS token FROM removals GROUP BY kind) removed

@@ -35,6 +35,7 @@ BEGIN
     EXECUTE enabling;
     DELETE FROM pending WHERE xid = pg_current_xact_id() AND what = 'fitting';
     INSERT INTO pending SELECT 'changed', of_kind, unnest(names) UNION ALL SELECT 'removed', of_kind, NULL;
+    INSERT INTO pending VALUES ('removed', '(repairs)');
     PERFORM watch();
     PERFORM swap_settings(usual);
 END $$;

@@ -35,11 +35,13 @@ _LAST_REPLIES = {
     wire.CALL: b"Z",
 }
 _FLUSH = wire.message(wire.FLUSH)
-_STEERS = re.compile(rb"BEGIN|START|SAVEPOINT|RELEASE|ROLLBACK|COMMIT|SET|RESET|SHOW|DISCARD|DEALLOCATE")
+_STEERS = re.compile(
+    rb"BEGIN|START|SAVEPOINT|RELEASE|ROLLBACK|COMMIT|SET|RESET|SHOW|DISCARD|DEALLOCATE|LISTEN|UNLISTEN|NOTIFY"
+)
 """Such a statement has locked nothing. A query of the gateway's after it would take the snapshot too early."""
 _SUCCESSES = b"Cs"
 """CommandComplete and PortalSuspended."""
-_CUT_SHORT = wire.Fatal("08007", "The session ended after a commit, and before its answer was complete.").reply
+_CUT_SHORT = wire.in_doubt("08007", "The session ended after a commit, and before its answer was complete.")
 
 
 def _end_of_rows(data: bytes, at: int) -> int:

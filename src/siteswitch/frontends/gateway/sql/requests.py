@@ -110,7 +110,12 @@ class Requests:
             undo = self._portals.note(portal, verb)
         elif kind == wire.PARSE:
             name, sql = wire.strings(request, 2)
-            undo = self._statements.note(name, verb_of(sql))
+            await self._check(verb := verb_of(sql))  # The first query's Parse takes its transaction's snapshot.
+            undo = self._statements.note(name, verb)
+        elif kind == wire.DESCRIBE:
+            [name] = wire.strings(request, 1)
+            if name[:1] == b"S":  # One whose tables have changed is parsed again.
+                await self._check(self._statements.of(name[1:]))
         elif kind == wire.CLOSE:
             [name] = wire.strings(request, 1)
             undo = (self._statements if name[:1] == b"S" else self._portals).note(name[1:], Verb.OTHER)
@@ -118,7 +123,8 @@ class Requests:
         return await self._channel.pass_rest()
 
     async def _check(self, verb: Verb) -> None:
-        """Before each statement, since a transaction can outlive a lease. A COMMIT gets the guard's verdict instead."""
+        """Before whatever can take a snapshot, since a transaction can outlive a lease. A COMMIT gets the guard's
+        verdict instead."""
         if not self._host.may_read() and verb not in ENDINGS:
             await outside(self._host.expect_read)
 

@@ -69,10 +69,10 @@ class Session:
             backend.end(error.reply)
         except Unavailable as error:
             backend.end(Fatal("57P03", str(error)).reply)
-        except OutcomeUnknown as error:  # Never an ERROR, which a client would take for a rollback.
-            backend.end(Fatal("08007", str(error)).reply)
+        except OutcomeUnknown as error:
+            backend.end(wire.in_doubt("08007", str(error)))
         except ServerError as error:  # The gateway's own BEGIN or ROLLBACK has failed, as by a cancel.
             backend.end(wire.error_of(wire.fields(error.reply) | {b"S": b"FATAL", b"V": b"FATAL"}))
         except Exception:
             log.exception("a session failed")
-            backend.end(Fatal("XX000", "The gateway failed. A commit may or may not have taken effect.").reply)
+            backend.end(wire.in_doubt("XX000", "The gateway failed. A commit may or may not have taken effect."))

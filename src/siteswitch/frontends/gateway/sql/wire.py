@@ -103,3 +103,12 @@ def values(row: bytes) -> list[bytes | None]:
         found.append(None if size < 0 else row[at + 4 : at + 4 + size])
         at += 4 + max(size, 0)
     return found
+
+
+def in_doubt(code: str, text: str) -> bytes:
+    """A session's last words, if its commit may stand. They are fatal, so that no client takes them for a rollback.
+
+    But Go's lib/pq sends a statement again if the severity that is meant for people is FATAL, or if the connection ends
+    before a ReadyForQuery. So that one is ERROR, and the session ends only after a ReadyForQuery.
+    """
+    return error_of(fields(Fatal(code, text).reply) | {b"S": b"ERROR"}) + message(READY, b"I")
