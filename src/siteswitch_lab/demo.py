@@ -137,10 +137,12 @@ class Story:
         trial.rejoin()
         self.say(f"The findings now: {words.counted(Counter(line.state for line in trial.report(failover).findings))}.")
         trial.settle(drained=True)
+        notes = {(line.kind, line.key): line.note or line.state for line in trial.report(failover).findings}
         for finding, line in self._examples.items():
             reads = [trial.send("GET", [(line.kind, line.key)], site)[0] for site in trial.target.urls]
             answers = " and ".join(dict.fromkeys(map(_answer, reads)))
-            self.say(f"      {line.key} was {finding}; the two sites answer {answers}", "dim")
+            now = notes.get((line.kind, line.key), "") if any(read.status == 503 for read in reads) else ""
+            self.say(f"      {line.key} was {finding}; the two sites answer {answers}{now and f' ({now})'}", "dim")
 
 
 def _answer(read: Call) -> str:

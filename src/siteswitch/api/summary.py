@@ -14,6 +14,7 @@ _GROUPS = {
     "maybe_lost": "possibly missing the latest write, not yet repaired",
     "damaged": "unavailable or damaged, not yet repaired",
     "conflict": "waiting for an operator to choose between two writes",
+    "waiting": "repaired, but unavailable until a key that they list is repaired or its conflict is settled",
     "served": "served again, but without any of its files that are lost for good",
     "restored": "repaired, with nothing lost",
     "in_time": "deleted as intended: the delete had not arrived, but was applied before anyone could read the data",
@@ -25,13 +26,20 @@ _GROUPS = {
 """The worst news comes first."""
 
 
-def summary(operation: views.Operation, counts: Mapping[tuple[str, FindingState], int], doubt: str) -> list[str]:
-    """A paragraph, and then one line for each way in which keys have fared. `doubt` says why there may be more."""
+def summary(
+    operation: views.Operation, counts: Mapping[tuple[str, FindingState], int], doubt: str, waiting: int = 0
+) -> list[str]:
+    """A paragraph, and then one line for each way in which keys have fared. `doubt` says why there may be more.
+
+    So many of the restored keys are `waiting` for a key that they list.
+    """
     groups = Counter[str]()
     for (finding, state), lines in counts.items():
         groups[_group(finding, state, operation.type)] += lines
+    groups["waiting"] = min(waiting, groups["restored"])
+    groups["restored"] -= groups["waiting"]
     if groups["gone"]:  # A line does not say whether its key got its file back, or was written again without it.
-        groups["served"] = counts.get(("dangling", "restored"), 0)
+        groups["served"] = min(counts.get(("dangling", "restored"), 0), groups["restored"])
         groups["restored"] -= groups["served"]
     total = groups.total()
     affected = f"It lists {counted(total, 'key')} (pages, files or rows):" if total else "It lists no affected key."

@@ -28,6 +28,7 @@ from siteswitch.protocol import cases, operations, readiness
 from siteswitch.protocol.advice import advise
 from siteswitch.protocol.cases import Finding, FindingState, Lagging, Problem, Status
 from siteswitch.protocol.keys import Key
+from siteswitch.protocol.links import unmet
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.auditors import Ping
 from siteswitch.protocol.messages.controllers import Changes, JobCheckIn, Start, Sync, Watch
@@ -40,7 +41,7 @@ from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import persist
 from siteswitch.scrub.scrubber import is_compared
 from siteswitch.site import Site
-from siteswitch.site.wholeness import broken_links, links_given_up
+from siteswitch.site.links import judge_links, links_given_up
 from siteswitch.stores.base import NotUpgraded, StoreError
 
 _RUNS_KEPT = 200
@@ -321,8 +322,8 @@ class Controller:
         with contextlib.suppress(*FAULTS):
             async with asyncio.timeout(_LINKS_S):
                 heads = await self._site.stores.heads(keys)
-                broken = await broken_links(self._site.stores, (link for one in heads.values() for link in one.links))
-            return {key: [link.key for link in head.links if link in broken] for key, head in heads.items()}
+                verdicts = await judge_links(self._site.stores, (link for one in heads.values() for link in one.links))
+            return {key: list(unmet(head.links, verdicts)) for key, head in heads.items()}
         return {}
 
     async def dead_links(self, keys: Sequence[Key]) -> dict[Key, list[Key]]:

@@ -2,15 +2,19 @@
 
 import asyncio
 import contextlib
+from collections.abc import Callable
+from functools import partial
 from typing import Any
 
-from siteswitch.protocol.keys import Key
+from siteswitch.protocol.keys import Head, Key
+from siteswitch.protocol.links import is_on_its_way, unmet, until
 from siteswitch.protocol.versions import show
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
-from siteswitch.site.lost_keys import lost_links, read_current
-from siteswitch.site.wholeness import is_whole, with_broken_links
+from siteswitch.site.links import judge_links
+from siteswitch.site.lost_keys import read_current
+from siteswitch.site.wholeness import is_whole
 from siteswitch.stores.sharded import Stores
 
 _STORE_S = 45.0
@@ -22,7 +26,7 @@ async def explain(site: Site, key: Key) -> dict[str, Any]:
     async def at(name: str) -> dict[str, Any]:
         try:
             async with asyncio.timeout(_STORE_S):
-                seen = await _look(site.stores_of(name), key)
+                seen = await _look(site.stores_of(name), key, partial(is_on_its_way, site.journal.state, name))
             if (standing := site.journal.state.sites[name].standing) != "member":
                 seen |= {"served_as": "unavailable", "why": f"the site is {standing}"}
         except FAULTS:
@@ -38,7 +42,7 @@ async def explain(site: Site, key: Key) -> dict[str, Any]:
     return {"kind": key[0], "key": key[1], "sites": sites, "findings": findings}
 
 
-async def _look(stores: Stores, key: Key) -> dict[str, Any]:
+async def _look(stores: Stores, key: Key, is_arriving: Callable[[Head], bool]) -> dict[str, Any]:
     revisions = []
     for revision in await stores.shard(key).history(key, data=False):
         line: dict[str, Any] = {"version": show(revision.version), "deleted": revision.deleted}
@@ -54,8 +58,8 @@ async def _look(stores: Stores, key: Key) -> dict[str, Any]:
         served_as, why = "not found", f"it was deleted at {show(head.version)}" if head else "it has no row"
     elif not await is_whole(stores, (key, head.version), head.body):
         served_as, why = "unavailable", f"the body of {show(head.version)} is missing or corrupt"
-    elif await with_broken_links(stores, [head]) or await lost_links(stores, head.links):
-        served_as, why = "unavailable", "a key that it lists is missing"
+    elif awaited := unmet(head.links, await judge_links(stores, head.links, is_arriving=is_arriving)):
+        served_as, why = "unavailable", f"a key that it lists is missing: {until(awaited)}"
     else:
         served_as, why = show(head.version), "that is its newest revision here, and it is whole"
     cached = None

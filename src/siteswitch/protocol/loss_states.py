@@ -25,8 +25,7 @@ from siteswitch.protocol.lost_writes import Case, Dossier, missed_a_delete
 from siteswitch.protocol.versions import Version, epoch_of
 
 LossState = FindingState | Reason | Literal["untold", "unlisted", "missed"]
-AWAITING_REPAIR: tuple[LossState, ...] = ("unlisted", "open")
-WITHHOLDING: tuple[LossState, ...] = (*AWAITING_REPAIR, "conflict")
+WITHHOLDING: tuple[LossState, ...] = ("unlisted", "open", "conflict")
 """What lies beneath a put in one of these states is no answer."""
 
 Voids = Sequence[tuple[Version, Version]]

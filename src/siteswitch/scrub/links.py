@@ -5,13 +5,15 @@ import asyncio
 from msgspec.structs import replace
 
 from siteswitch.protocol.cases import Finding
+from siteswitch.protocol.findings import UNSETTLED
 from siteswitch.protocol.journal import STORES
 from siteswitch.protocol.keys import Head, Key
+from siteswitch.protocol.links import unmet, until
 from siteswitch.replication.evict import evict_if_possible
 from siteswitch.runtime.retry import Headway
 from siteswitch.scrub.pace import give_way
 from siteswitch.scrub.walk import Job, Walk, cursor_of, key_of
-from siteswitch.site.wholeness import with_broken_links
+from siteswitch.site.links import faults, judge_links
 from siteswitch.stores.damage import record_damage
 
 _HURRIED_PAGE = 10_000
@@ -39,27 +41,36 @@ async def check_links(job: Job, cursor: str) -> Walk:
 
 async def _check(job: Job, heads: list[Head]) -> None:
     stores = job.site.stores
-    links = dict.fromkeys(link for head in heads for link in head.links if link.version)
+    links = dict.fromkeys(link for head in heads for link in head.links)
     keys = list(dict.fromkeys(link.key for link in links))
-    listed = await stores.heads(keys)
+    listed = {key: head.version for key, head in (await stores.heads(k.key for k in links if k.version)).items()}
     # An audit names a damaged file once, not with every row that lists it.
-    lines = [] if job.audit or not keys else await stores.findings_of(keys, "open")
+    lines = [] if job.audit else await stores.findings_of(keys, *UNSETTLED)
     damaged = {line.key for line in lines if line.operation == job.operation}
-    doubtful = {k for k in links if k.key in damaged or k.key not in listed or listed[k.key].version < k.version}
+    doubtful = {link for link in links if link.key in damaged or listed.get(link.key, 0) < link.version}
     suspects = await job.unreported([head for head in heads if not doubtful.isdisjoint(head.links)])
-    faults = await with_broken_links(
-        stores, (replace(head, links=tuple(filter(doubtful.__contains__, head.links))) for head in suspects)
-    )
-    if not faults:
+    narrowed = [replace(head, links=tuple(filter(doubtful.__contains__, head.links))) for head in suspects]
+    verdicts = await judge_links(stores, (link for head in narrowed for link in head.links))
+    at_fault = faults(narrowed, verdicts)
+    # Nothing is left to repair of a row that waits only for an operator's choice, but the report must name it.
+    waiting = {head.key: unmet(head.links, verdicts) for head in narrowed if head.key not in at_fault}
+    waiting = {key: awaited for key, awaited in waiting.items() if not damaged.isdisjoint(awaited)}
+    if not (at_fault or waiting):
         return
-    now = await stores.heads(faults)
+    now = await stores.heads([*at_fault, *waiting])
     await job.confirm(*(stores.cells[index] for index in sorted({stores.shard_index(k.key) for k in doubtful})))
+    current = [head for head in suspects if now.get(head.key) == head]
     findings = [
-        Finding(job.operation, head.key, head.version, "dangling", tuple(s for s in STORES if s in faults[head.key]))
-        for head in suspects
-        if head.key in faults and now.get(head.key) == head
+        Finding(job.operation, head.key, head.version, "dangling", tuple(s for s in STORES if s in at_fault[head.key]))
+        for head in current
+        if head.key in at_fault
     ]
     job.found.update(finding.finding for finding in findings)
+    findings += [
+        Finding(job.operation, head.key, head.version, "dangling", ("rows",), "restored", until(waiting[head.key]))
+        for head in current
+        if head.key in waiting
+    ]
     if job.acting:
         await record_damage(stores, findings)
         await evict_if_possible(stores, [(finding.key, finding.version + 1) for finding in findings])

@@ -18,7 +18,7 @@ from siteswitch.protocol.operations import Audit, Operation
 from siteswitch.runtime.breaker import Breaker
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.tasks import Tasks, regardless, together
-from siteswitch.stores.base import Casebook, StoreError
+from siteswitch.stores.base import Casebook, ObjectId, StoreError
 
 T = TypeVar("T")
 _OPERATION_COPIES = 3
@@ -220,6 +220,13 @@ class Casebooks:
                 parts.update(zip(short, await together(read(limit, cell) for cell in short), strict=True))
                 page = _merged(parts.values(), limit)
         return page
+
+    async def findings_from(self, objects: Sequence[ObjectId]) -> list[Finding]:
+        async def read(cell: int, part: list[ObjectId]) -> list[Finding]:
+            return await (await self._book(cell)).findings_from(part)
+
+        parts = await together(read(*part) for part in self._split(objects, lambda object_: object_[0]).items())
+        return sorted((finding for part in parts for finding in part), key=lambda finding: finding.identity)
 
     async def counts(self, operation: str | None = None) -> dict[tuple[str, FindingState], int]:
         async def read(cell: int) -> Counter[tuple[str, FindingState]]:

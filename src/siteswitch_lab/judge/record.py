@@ -94,6 +94,7 @@ class Finding(msgspec.Struct, gc=False):
     version: str
     finding: str
     state: str
+    note: str = ""
 
 
 class Step(msgspec.Struct):

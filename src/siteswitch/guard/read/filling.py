@@ -14,9 +14,10 @@ from siteswitch.guard.read.freshness import Pointer
 from siteswitch.guard.read.held import Form
 from siteswitch.guard.read.loading import Parts
 from siteswitch.guard.read.reads import MOST_HELD_BYTES, Reader
+from siteswitch.guard.read.recorded import RecordedLinks
 from siteswitch.guard.read.renewing import Renewer
 from siteswitch.payload import Payload
-from siteswitch.protocol.keys import Head, Key, Link, no_head
+from siteswitch.protocol.keys import Head, Key, Link
 from siteswitch.protocol.shares import Share
 from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import batches, runs_of
@@ -71,7 +72,9 @@ class Filler:
         """It holds most of its share. One that has only lost patience would send its reads on to a failing store."""
         self._scanned = self._passed_over = 0
         reader.giving_way.cells.add(share.cell)
-        reader.freshness.favour(share.cell, Renewer(site, lease, reader.freshness, reader.loader, share.cell).confirm)
+        self._recorded = RecordedLinks(site.stores, lease.holder, reader.freshness, reader.loader)
+        renewer = Renewer(site, lease, reader.freshness, reader.loader, self._recorded, share.cell)
+        reader.freshness.favour(share.cell, renewer.confirm)
         site.tasks.spawn(self._watch())
         site.tasks.spawn(repeat(f"filling with keys of kind {kind}", self._pass, _BETWEEN_PASSES_S))
         site.tasks.spawn(repeat(f"reading what keys of kind {kind} list", self._read_links, _BETWEEN_PASSES_S))
@@ -183,7 +186,7 @@ class Filler:
         for part in batches(usual, _PAGE):
             for pointer in part:
                 head = pointer.row.head
-                verdicts = [whole.get(link) for link in head.links if link.version]
+                verdicts = [whole.get(link) for link in head.links]
                 if None in verdicts:
                     left.add(head.key)
                 elif all(verdicts) and (head.key in bodies or not head.body):
@@ -228,25 +231,18 @@ class Filler:
 
     async def _whole_links(self, heads: list[Head]) -> dict[Link, bool]:
         """Whether the records show each to be whole. It leaves out those whose database does not answer."""
-        reader, judge = self._reader, self._lease.holder.judge
         by_shard: dict[int, list[Link]] = {}
-        for link in {link: None for head in heads for link in head.links if link.version}:
+        for link in {link: None for head in heads for link in head.links}:
             by_shard.setdefault(self._stores.shard_index(link.key), []).append(link)
         whole: dict[Link, bool] = {}
 
         async def ask(shard: int, links: list[Link]) -> None:
             try:
-                current = await reader.freshness.read_all(shard, [link.key for link in links], with_data=False)
-                listed = [current.heads.get(link.key) or no_head(link.key) for link in links]
-                recorded = await reader.loader.on_record(self._stores.cells[shard], listed)
+                whole.update(zip(links, await self._recorded.are_met(links), strict=True))
             except (StoreError, GuardError):
                 self._breakers[shard].failed()
                 return
             self._breakers[shard].succeeded()
-            for link, head, yes in zip(links, listed, recorded, strict=True):
-                is_new_enough = head.version >= link.version and judge(link.key, link.version) == "live"
-                may_be_lost = link.key in current.lost or reader.may_have_passed_a_loss(link, head)
-                whole[link] = yes and is_new_enough and not (may_be_lost or reader.freshness.doubts.is_open(link.key))
 
         await together(
             ask(*part) for part in by_shard.items() if self._is_patient() or self._breakers[part[0]].allows()

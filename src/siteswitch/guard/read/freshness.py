@@ -172,7 +172,10 @@ class _CacheNode:
             is_current = found == version and judge(key, version) == "live"
             if copy.checked != now and clears(copy, since):
                 copy.checked = now
-            then(copy, is_current and copy.checked == now)
+            if is_current and copy.checked != now:  # Its links are in doubt, as may be those of every copy.
+                self._lacking(copy, then)
+            else:
+                then(copy, is_current)
 
     async def hear(self) -> Moment | None:
         """Since when it has told of every notice. None if it does not answer, or is not believed."""
@@ -233,7 +236,7 @@ _Ticket = tuple[_CacheNode, bytes]
 
 
 async def _rows(stores: Stores, shard: int, keys: list[Key]) -> list[Current]:
-    return [await read_current(stores, shard, keys, _JOINED_BYTES)] * len(keys)
+    return [await read_current(stores, shard, keys, _JOINED_BYTES, newest_only=True)] * len(keys)
 
 
 def _pointer(current: Current, key: Key, ticket: _Ticket | None) -> Pointer:
@@ -257,7 +260,8 @@ class Freshness:
         ]
 
     def favour(self, cell: int, renew: _Confirm) -> None:
-        """Most of this process's reads are of that cell's keys. `renew` is asked about those that the cache lacks."""
+        """Most of this process's reads are of that cell's keys. `renew` is asked about those for which the cache cannot
+        vouch."""
         self._renewers[cell] = renew
         if favour := getattr(self._stores.rows[cell], "favour", None):
             favour()
@@ -364,7 +368,7 @@ class Freshness:
         return [_pointer(current, key, tickets.get(key)) for key in keys]
 
     async def read_all(self, shard: int, keys: list[Key], *, with_data: bool) -> Current:
-        current = await read_current(self._stores, shard, keys, _JOINED_BYTES if with_data else None)
+        current = await read_current(self._stores, shard, keys, _JOINED_BYTES if with_data else None, newest_only=True)
         if not self._believes(shard, current.floors):
             raise Unavailable("This site's database is still catching up.")
         return current

@@ -43,7 +43,7 @@ class Copy(Struct, Generic[T], gc=False):
     version: Version
     value: T
     links: tuple[int, ...]
-    """For each key that it cannot be served without, the version and then the bits of the `key_hash`."""
+    """For each key that it lists, the version and then the bits of the `key_hash`."""
     checked: int
     """When those were last known to be whole, by the clock of `doubts`."""
     size: int

@@ -30,7 +30,7 @@ async def is_resend(rows: Rows, put: Write, lost: Sequence[Intent]) -> bool:
 async def next_lost(stores: Stores, shard: int, after: Key) -> Key | None:
     """The shard's next lost key of that kind."""
     while keys := [key for key in await stores.rows[shard].beneath_losses(after, _PAGE) if key[0] == after[0]]:
-        lost, after = (await read_current(stores, shard, keys)).lost, keys[-1]
+        lost, after = (await read_current(stores, shard, keys, newest_only=True)).lost, keys[-1]
         if lost:
             return next(key for key in keys if key in lost)
     return None

@@ -2,7 +2,7 @@
 
 import asyncio
 import sys
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import Any, TypeVar
@@ -20,16 +20,16 @@ from siteswitch.guard.read.loading import Loader, Parts
 from siteswitch.guard.read.lost import LOST
 from siteswitch.guard.read.transit import ON_WAIT, Transit
 from siteswitch.protocol.keys import MAX_NAME_BYTES, Head, Key, Link, key_hash
-from siteswitch.protocol.versions import epoch_of
+from siteswitch.protocol.links import is_on_its_way, may_have_passed_a_loss
 from siteswitch.replication.evict import evict_if_possible
 from siteswitch.replication.misses import Misses
 from siteswitch.runtime.batcher import Batcher
 from siteswitch.runtime.faults import NoRoom
 from siteswitch.runtime.tasks import each
 from siteswitch.site import Site
-from siteswitch.site.lost_keys import lost_links
+from siteswitch.site.links import judge_links, no_look
 from siteswitch.site.notices import Notice, doubt_keys
-from siteswitch.site.wholeness import broken_links, is_whole
+from siteswitch.site.wholeness import is_whole
 from siteswitch.stores.base import NEAREST_BYTES, StoreError
 from siteswitch.stores.cached import CachedRow
 
@@ -356,20 +356,23 @@ class Reader:
     async def _check_links(self, pointer: Pointer, *, seen: bool, wait: bool) -> bool:
         """Raises if a key that it lists is missing. False if the answer may not last: one was excused by a delete that
         may yet be refused, or only the cache vouches for it, since its database has gone backwards and may lose it."""
-        if not (links := [link for link in pointer.row.head.links if link.version]):
+        if not (links := pointer.row.head.links):
             return True
         check, lasting = partial(self.check_link, seen=seen, wait=wait), not self._any_rolled_back(links)
         await (check(links[0]) if len(links) == 1 else each(links, check, at_once=64))
         return lasting and all(self._holder.judge(link.key, link.version) != "undecided" for link in links)
 
-    def _any_rolled_back(self, links: list[Link]) -> bool:
+    def _any_rolled_back(self, links: Sequence[Link]) -> bool:
         if not (state := self._holder.state) or not (site := state.sites[self._site.name]).rolled_back:
             return False
         reached = min(site.marks.get("rows", 0), site.marks.get("tombstones", 0))
         return any(site.owed(self._stores.shard_index(link.key)) > reached for link in links)
 
     async def check_link(self, link: Link, *, seen: bool, wait: bool) -> int:
-        """Raises if it is missing. Returns about how many bytes it may have had to read."""
+        """Raises unless it is met. The cache can show that of a usual one.
+
+        Returns about how many bytes it may have had to read.
+        """
         doubts = self.freshness.doubts
         noticed = doubts.has_heard_of(link.key) and doubts.is_open(link.key)  # Its loss may come before its eviction.
         pointer = await self.freshness.look_up(link.key, use_cache=not noticed)
@@ -377,22 +380,24 @@ class Reader:
 
         def is_excused() -> bool:
             """A delete that may yet be refused excuses no version that has never been here."""
-            verdict = judge(link.key, link.version)
+            verdict = judge(link.key, max(link.version, head.version, pointer.lost))
             return verdict == "deleted" or (verdict == "undecided" and head.version >= link.version)
 
         if is_excused():
             return 0
-        may_be_lost = pointer.lost or self.may_have_passed_a_loss(link, head)
+        if judge(link.key, link.version) == "deleted":  # The stores may lack that delete, and the key is in use again.
+            link = Link(link.key, 0)
+        may_be_lost = pointer.lost or may_have_passed_a_loss(self._holder.state, link, head)
         if may_be_lost and await self._lost_links[self._stores.shard_index(link.key)].submit(link):
             raise Missing("A write of a file that it lists was lost, and has not been repaired or settled yet.")
-        if judge(link.key, head.version) != "live" or any(inner.version for inner in head.links):
+        if judge(link.key, head.version) != "live" or head.links:
             pointer.ticket = None  # An entry would also vouch for the keys that it lists, which nobody has checked.
         size = head.body.size if head.body and not pointer.cached else 0
         if head.version >= link.version and await self._is_whole(pointer, seen=seen):
             return size
 
         async def holds() -> bool:
-            return is_excused() or not await broken_links(self._stores, [link])
+            return is_excused() or (await judge_links(self._stores, [link], is_arriving=self._is_arriving))[link].is_met
 
         if not await holds() and not (wait and await self._wait_for_link(link, head, holds)):
             raise Missing("A file that it lists is missing at this site.")
@@ -400,26 +405,22 @@ class Reader:
             await evict_if_possible(self._stores, [(link.key, link.version)])
         return size
 
-    def may_have_passed_a_loss(self, link: Link, head: Head) -> bool:
-        """The head has replaced a version that a failover or a restore may have lost."""
-        if not (state := self._holder.state) or not head.last_delete < link.version < head.version:
-            return False
-        restored = any(link.version <= site.rolled_back for site in state.sites.values())
-        moved = epoch_of(link.version) < epoch_of(head.version) and link.version < max(state.failovers, default=0)
-        return restored or moved
-
     async def _are_lost(self, links: list[Link]) -> list[bool]:
-        lost = await lost_links(self._stores, links)
-        return [link in lost for link in links]
+        verdicts = await judge_links(self._stores, links, no_look)
+        return [bool(verdicts[link].awaits) for link in links]
+
+    def _is_arriving(self, head: Head) -> bool:
+        """A notice may tell of a failover before the lease does."""
+        return is_on_its_way(self._holder.state, self._site.name, head) and not self.freshness.doubts.is_open(head.key)
 
     async def _wait_for_link(self, link: Link, head: Head, holds: Callable[[], Awaitable[bool]]) -> bool:
-        if await self._transit.arrival(link.version, holds):
+        if await self._transit.arrival(max(link.version, head.version), holds):
             return True
         return await self._misses.fetch(head, self._holder.state) and await holds()
 
 
 def _marks(head: Head) -> tuple[int, ...]:
-    return tuple([link.version << HASH_BITS | key_hash(link.key) for link in head.links if link.version])
+    return tuple([link.version << HASH_BITS | key_hash(link.key) for link in head.links])
 
 
 def _entry(head: Head, parts: Parts) -> CachedRow:

@@ -9,7 +9,7 @@ from siteswitch.protocol.keys import Key, Link
 from siteswitch.runtime.batcher import Batcher
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
-from siteswitch.site.wholeness import links_to_losses
+from siteswitch.site.links import links_to_losses
 from siteswitch.stores.base import ObjectId, Rows, StoreError
 
 

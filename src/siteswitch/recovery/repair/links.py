@@ -9,15 +9,16 @@ from siteswitch.protocol.keys import Head, Key, Link, Write
 from siteswitch.protocol.requests import relinking
 from siteswitch.recovery.repair.means import Means, over
 from siteswitch.recovery.repair.page import Repaired, repair_keys
-from siteswitch.site.wholeness import dead_links, unmet_links
+from siteswitch.site.links import judge_links
 from siteswitch.stores.sharded import Stores
 
 
 async def unlink(means: Means, findings: Sequence[Finding]) -> Repaired:
     stores = means.site.stores
     heads = await stores.heads(finding.key for finding in findings)
-    broken = set(await unmet_links(stores, (link for head in heads.values() for link in head.links)))
-    waiting = set() if means.give_up else await _awaited(stores, broken)
+    verdicts = await judge_links(stores, (link for head in heads.values() for link in head.links))
+    broken = {link for link, verdict in verdicts.items() if verdict.lacks and not verdict.is_replaced}
+    waiting = set() if means.give_up else await _awaited(stores, {k for k in broken if not verdicts[k].is_dead})
     stuck = [h for h in heads.values() if not broken.isdisjoint(h.links) and waiting.isdisjoint(h.links)]
     if not means.give_up:
         spared = await _beneath_a_replay(means, stuck)
@@ -45,5 +46,4 @@ async def _awaited(stores: Stores, links: set[Link]) -> set[Link]:
     findings = await stores.findings_of(sorted({link.key for link in links}))
     ended = newest_by_key(f for f in findings if f.state == "given_up" or (f.is_loss and f.state != "open"))
     unsettled = {finding.key for finding in findings if finding.state == "open"}
-    awaited = [link for link in links if link.key in unsettled or link.version > ended.get(link.key, 0)]
-    return set(awaited) - await dead_links(stores, awaited)
+    return {link for link in links if link.key in unsettled or link.version > ended.get(link.key, 0)}

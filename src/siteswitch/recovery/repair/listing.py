@@ -4,21 +4,25 @@ A page and its files are repaired side by side, often by different auditors. So 
 while a key that it lists has an open finding, and nothing is read meanwhile.
 """
 
+import contextlib
 import math
 from collections.abc import Awaitable, Callable, Container, Iterable, Sequence
 from itertools import chain
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from siteswitch.protocol import paces
 from siteswitch.protocol.cases import Finding
-from siteswitch.protocol.keys import Key, Link
+from siteswitch.protocol.keys import Head, Key, Link
+from siteswitch.protocol.links import Verdict, unmet, until
+from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import batches
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.tasks import Signal, each, together
-from siteswitch.site.lost_keys import lost_links
-from siteswitch.site.wholeness import dead_links, unmet_links, verified
-from siteswitch.stores.cell import Cell
+from siteswitch.site.links import judge_links
+from siteswitch.site.wholeness import unservable, verified
 from siteswitch.stores.sharded import Stores
 
 _MOST_WAITING = 100_000
@@ -32,34 +36,51 @@ class Listing(NamedTuple):
 
 
 async def with_whole_links(stores: Stores, listings: Sequence[Listing]) -> list[Finding]:
-    """Below its watermark a body is whole unless a finding is open, so only the others are read."""
-    broken: set[Link] = set()
-    lost: set[Link] = set()
+    return [_noting(*ended) for ended in (await _may_end(stores, listings)).items()]
 
-    async def check(cell: Cell, links: list[Link]) -> None:
-        try:
-            keys = list(dict.fromkeys(link.key for link in links))
-            marks = await stores.marks(keys[:1])  # First, since a finding is recorded before a mark passes it.
-            unsettled = {finding.key for finding in await stores.findings_of(keys, "open")}
-            _, heads = await cell.rows.heads([key for key in keys if key not in unsettled])
-            sound = {head.key: head.version for head in verified(heads.values(), marks)}
-            unmet = await unmet_links(stores, (k for k in links if k.version > sound.get(k.key, 0)))
-            # Either choice in the conflict over a key's creation mends the rows that list it, so they stay as they are.
-            dead = await dead_links(stores, list(unmet)) if unmet else set()
-            broken.update(unmet.keys() - await lost_links(stores, filter(dead.__contains__, unmet)))
-            lost.update(await lost_links(stores, (k for k in links if k.key in unsettled), in_conflict=False))
-        except FAULTS:
-            broken.update(links)
 
-    await together(check(stores.cells[index], links) for index, links in _by_cell(stores, listings).items())
-    # A listed key may stay in doubt for good, and must not keep a row's own lost write from ending.
-    whole = (listing for listing in listings if broken.isdisjoint(listing.links))
-    return [finding for finding, links in whole if finding.is_loss or lost.isdisjoint(links)]
+async def _may_end(stores: Stores, listings: Sequence[Listing]) -> dict[Finding, dict[Key, Verdict]]:
+    """Each with the keys that its row still waits for. A cell that fails holds up only the rows that list its keys."""
+    verdicts: dict[Link, Verdict] = {}
+
+    async def check(links: list[Link]) -> None:
+        with contextlib.suppress(*FAULTS):
+            verdicts.update(await _judge(stores, links))
+
+    await together(map(check, _by_cell(stores, listings).values()))
+    return {
+        finding: unmet(links, verdicts)
+        for finding, links in listings
+        if all(link in verdicts and not _stays_open(finding, verdicts[link]) for link in links)
+    }
+
+
+async def _judge(stores: Stores, links: list[Link]) -> dict[Link, Verdict]:
+    """Of one cell. Below its watermark a body is whole unless a finding is open, so only the others are read."""
+    keys = list(dict.fromkeys(link.key for link in links))
+    marks = await stores.marks(keys[:1])  # First, since a finding is recorded before a mark passes it.
+    unsettled = {finding.key for finding in await stores.findings_of(keys, "open")}
+
+    async def look(heads: Sequence[Head]) -> set[Version]:
+        sound = {head.key for head in verified(heads, marks)} - unsettled
+        return await unservable(stores, [head for head in heads if head.key not in sound])
+
+    return await judge_links(stores, links, look)
+
+
+def _stays_open(finding: Finding, verdict: Verdict) -> bool:
+    """Either choice in the conflict over a key's creation mends the rows that list it, so they stay as they are.
+
+    A listed key may stay in doubt for good, so only what a row was saved with keeps its own lost write from ending.
+    """
+    if verdict.lacks and not verdict.is_replaced and not (verdict.is_dead and verdict.awaits):
+        return True
+    return bool(verdict.fault) and not finding.is_loss
 
 
 def _by_cell(stores: Stores, listings: Iterable[Listing]) -> dict[int, list[Link]]:
     parts: dict[int, list[Link]] = {}
-    for link in dict.fromkeys(link for listing in listings for link in listing.links if link.version):
+    for link in dict.fromkeys(link for listing in listings for link in listing.links):
         parts.setdefault(stores.shard_index(link.key), []).append(link)
     return parts
 
@@ -74,6 +95,7 @@ class WaitingRoom:
         """By cell, each with its links to that cell alone."""
         self._cells_left: dict[Finding, int] = {}
         self._broken: set[Finding] = set()
+        self._awaited: dict[Finding, dict[Key, Verdict]] = {}
         self._patience_s: float | None = None
         self._moved_at = clock.now()
         self._changed = Signal()
@@ -135,7 +157,10 @@ class WaitingRoom:
         return {finding.key for finding in await self._stores.findings_of(list(keys), "open")}
 
     async def _check(self, listings: Sequence[Listing]) -> None:
-        await self._end(listings, set(await with_whole_links(self._stores, listings)))
+        may_end = await _may_end(self._stores, listings)
+        for finding, awaited in may_end.items():
+            self._awaited.setdefault(finding, {}).update(awaited)
+        await self._end(listings, may_end)
 
     async def _end(self, listings: Sequence[Listing], whole: Container[Finding]) -> None:
         done = []
@@ -145,8 +170,15 @@ class WaitingRoom:
             if left := self._cells_left.pop(finding) - 1:
                 self._cells_left[finding] = left
             else:
-                done.append(finding)
+                done.append((finding, self._awaited.pop(finding, {})))
         if done:
-            ended = [finding for finding in done if finding not in self._broken]
-            self._broken.difference_update(done)
+            ended = [_noting(finding, awaited) for finding, awaited in done if finding not in self._broken]
+            self._broken.difference_update(finding for finding, _ in done)
             await self._conclude(ended, len(done))
+
+
+def _noting(ended: Finding, awaited: dict[Key, Verdict]) -> Finding:
+    """A line never says that its key is back without saying what keeps it from being served."""
+    if not awaited or ended.state != "restored":
+        return ended
+    return replace(ended, note="; ".join(filter(None, [ended.note, until(awaited)])))

@@ -25,6 +25,7 @@ from siteswitch.runtime.batcher import batches
 from siteswitch.runtime.faults import FAULTS, in_plain_words
 from siteswitch.runtime.tasks import each, together
 from siteswitch.site import Site
+from siteswitch.site.notices import doubt_keys
 from siteswitch.stores.base import StoreError
 from siteswitch.stores.cell import Cell
 
@@ -52,6 +53,8 @@ async def report_share(site: Site, share: Share, task: Report, tally: Tally) -> 
 
     async def check(window: Window, keys: list[Key]) -> None:
         findings = await insist(partial(examine, site, failover.operation, window, keys))
+        # A row that was read at the standby may be held, and list a key whose newest body was on its way then.
+        await doubt_keys(site, [one.key for one in findings if one.finding == "dangling" and one.stores != ("rows",)])
         await insist(partial(site.stores.casebook.record, findings))
         tally.done += len(keys)
 

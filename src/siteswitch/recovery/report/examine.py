@@ -20,8 +20,8 @@ from siteswitch.replication.bodies import intents_of, missing_bodies
 from siteswitch.replication.losses import finding_of, transaction_note
 from siteswitch.runtime.limiter import Priority
 from siteswitch.runtime.tasks import together
-from siteswitch.site import Site
-from siteswitch.site.wholeness import SAMPLE, Flaw, by_sample, flaws, verified, with_broken_links
+from siteswitch.site import Site, links
+from siteswitch.site.wholeness import SAMPLE, Flaw, by_sample, flaws, verified
 from siteswitch.stores.base import Bodies, Rows
 
 
@@ -174,8 +174,9 @@ async def examine(site: Site, operation: str, window: Window, keys: list[Key]) -
         whole[key] = replace(
             head, links=tuple(k for k in head.links if stores.shard_index(k.key) not in window.waiting)
         )
-    current = (head for key, head in whole.items() if head.version == newest[key].version)
-    broken = await with_broken_links(stores, current, window.since, partial(lacking_listed, site, window.opened))
+    current = [head for key, head in whole.items() if head.version == newest[key].version]
+    look = links.sampling(partial(lacking_listed, site, window.opened), window.since)
+    broken = links.faults(current, await links.judge_links(stores, (k for head in current for k in head.links), look))
     faults |= broken
     findings = await _vanished_among(site, operation, {link.key for key in broken for link in whole[key].links})
     for key, intent in newest.items():

@@ -13,7 +13,7 @@ from siteswitch.protocol.findings import UNSETTLED
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.operations import Operation
 from siteswitch.runtime import clock
-from siteswitch.stores.base import NotSent, NotUpgraded
+from siteswitch.stores.base import NotSent, NotUpgraded, ObjectId
 from siteswitch.stores.postgres.columns import from_key
 from siteswitch.stores.postgres.database import TIMEOUT_S, Database, ServerFullError, allowance, script
 from siteswitch.stores.postgres.rows import PostgresRows
@@ -112,6 +112,15 @@ class PostgresCasebook:
         sql = f"""SELECT packed FROM {_SCHEMA}.{"records" if each else "findings"} WHERE {" AND ".join(clauses)}
                   ORDER BY key, operation FETCH FIRST $1 ROWS WITH TIES"""
         rows = await self._reading.fetch(sql, *args, timeout_s=TIMEOUT_S + allowance(limit) / 10)
+        return sorted((_decode_finding(row[0]) for row in rows), key=lambda finding: finding.identity)
+
+    async def findings_from(self, objects: Sequence[ObjectId]) -> list[Finding]:
+        sql = f"""SELECT r.packed FROM unnest($1::bytea[], $2::bigint[]) asked (k, v),
+                      LATERAL (SELECT operation FROM {_SCHEMA}.findings WHERE key = k OFFSET 0) f,
+                      LATERAL (SELECT packed FROM {_SCHEMA}.records
+                               WHERE key = k AND operation = f.operation AND version >= v AND NOT moved OFFSET 0) r"""
+        keys, versions = [from_key(key) for key, _ in objects], [version for _, version in objects]
+        rows = await self._reading.fetch(sql, keys, versions, timeout_s=TIMEOUT_S + allowance(len(objects)))
         return sorted((_decode_finding(row[0]) for row in rows), key=lambda finding: finding.identity)
 
     async def counts(self, operation: str | None = None) -> dict[tuple[str, FindingState], int]:

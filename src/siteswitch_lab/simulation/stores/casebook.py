@@ -9,6 +9,7 @@ from siteswitch.protocol.findings import foremost
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.operations import Operation
 from siteswitch.protocol.versions import Version
+from siteswitch.stores.base import ObjectId
 from siteswitch.stores.casebooks import first_lines
 
 Identity = tuple[Key, str, Version]
@@ -80,6 +81,10 @@ class MemoryCasebook:
             and (after is None or (finding.key, finding.operation) > after)
         )
         return first_lines(matching, limit)
+
+    async def findings_from(self, objects: Sequence[ObjectId]) -> list[Finding]:
+        oldest = dict(objects)
+        return [line for line in self._all(each=True) if line.key in oldest and line.version >= oldest[line.key]]
 
     async def counts(self, operation: str | None = None) -> dict[tuple[str, FindingState], int]:
         return dict(Counter((f.finding, f.state) for f in self._all() if operation in (None, f.operation)))
