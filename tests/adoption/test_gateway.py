@@ -333,6 +333,12 @@ def test_check_names_a_client_that_a_restarted_cache_would_not_refuse(app, gatew
             assert ["siteswitch-db1" in each["fix"] for each in named()] == [True]
 
 
+def test_explain_refuses_a_table_that_is_not_adopted(app, gateways):
+    code, refusal = app.lab.run("explain", "table:public.notes", "alone")
+    assert (code, "table:notes" in json.dumps(refusal)) == (2, True)
+    assert "it has no row" in json.dumps(app.must("explain", "table:notes", "absent"))
+
+
 SNAPSHOT = "ISOLATION LEVEL REPEATABLE READ"
 OPENINGS = {
     "read committed": [],

@@ -6,13 +6,25 @@ The lab's store has no ACLs, so tests/stores/test_acls.py reads those of an old 
 import hashlib
 import runpy
 import tomllib
+from unittest import mock
 from urllib.parse import quote
 
 import pytest
 import tomli_w
 from adoption.test_gateway_files import ADOPT, ON_LAB, code_of, in_store, send, through_gateway
+from aiohttp.test_utils import make_mocked_request
 from boto3.s3.transfer import TransferConfig
+from botocore.exceptions import ClientError
 
+from siteswitch.adoption.command import files as adoption
+from siteswitch.frontends.gateway.s3.calls import Call
+from siteswitch.frontends.gateway.s3.documents import Error
+from siteswitch.frontends.gateway.s3.operations import Operations
+from siteswitch.frontends.gateway.s3.public import PublicReads
+from siteswitch.guard import InvalidRequest, Missing, Payload
+from siteswitch.guard.files import Files
+from siteswitch.protocol.objects import Description
+from siteswitch.protocol.originals import Original
 from siteswitch.stores.adopted_bucket import ExactBucket
 from siteswitch_lab import gateways
 
@@ -86,6 +98,48 @@ def test_only_a_public_file_is_served_with_no_signature(media):
         )
     assert (unsigned(media, "parts"), unsigned(media, "hidden parts")) == ((200, bytes(LIMIT)), denied)
     assert code_of(media.put_object, "large", Body=bytes(LIMIT + 1)) == "EntityTooLarge"
+
+
+def test_a_304_says_how_long_the_file_may_be_kept(media):
+    kept = {"CacheControl": "no-store", "Expires": "Thu, 01 Jan 2015 00:00:00 GMT"}
+    etag = media.put_object("open/logo", Body=b"bytes", **kept)["ETag"]
+    with pytest.raises(ClientError, match="304") as raised:
+        media.get_object("open/logo", IfNoneMatch=etag)
+    sent = raised.value.response["ResponseMetadata"]["HTTPHeaders"]
+    assert (sent["cache-control"], sent["expires"]) == tuple(kept.values())
+
+
+async def test_no_put_through_the_guard_makes_a_file_public(app, media):
+    body = Payload(b"bytes")
+    async with app.guard() as opened:
+        with pytest.raises(InvalidRequest, match="public"):
+            await opened.put("media", "forged", data=Description(body.digest, '"1"', public=True).data(), body=body)
+
+
+async def test_a_stranger_does_not_learn_of_a_private_file_that_has_lost_its_body(app, media):
+    for name, acl in (("lost and shown", "public-read"), ("lost and hidden", "private")):
+        media.put_object(name, Body=name.encode(), ACL=acl)
+    async with app.guard() as opened:
+        reads = PublicReads(Operations(opened._site, opened))
+        await opened.wait_readable(30)
+        with mock.patch.object(Files, "open", side_effect=Missing("It was lost.")):
+            for name, error in (("lost and shown", Missing), ("lost and hidden", Error), ("lost at birth", Error)):
+                with pytest.raises(error):
+                    await reads.answer(Call.of(make_mocked_request("GET", f"/media/{quote(name)}")))
+
+
+async def test_an_acl_that_old_code_withdraws_from_a_rewritten_file_is_named(app, media):
+    """The bucket had it public when the gateway's client wrote it again."""
+    media.put_object("contract", Body=b"signed", ACL="public-read")
+    async with app.guard() as opened:
+        head = (await opened._site.stores.heads([key := ("media", "contract")]))[key]
+        files = adoption.Files.__new__(adoption.Files)
+        files._job, files.kind = mock.Mock(site=opened._site), "media"
+        for public in (True, False):
+            found = Original('"1"', 1, await files.headers_to_write(head), public=public)
+            files.bucket = mock.AsyncMock(**{"describe.return_value": found})
+            assert await files.has_others_headers(mock.Mock(), mock.Mock(head=head)) is not public
+            assert await files.contradicts(found, head) is not public
 
 
 async def test_an_adopted_file_is_public_only_while_its_original_is(app, media, monkeypatch):

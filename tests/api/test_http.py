@@ -9,7 +9,7 @@ from urllib.parse import urlencode
 import msgspec
 import pytest
 
-from siteswitch.protocol.operations import Resolve, Switch
+from siteswitch.protocol.operations import Rejoin, Resolve, Switch
 from siteswitch.protocol.versions import pack
 from siteswitch.stores.base import StoreError
 
@@ -245,6 +245,14 @@ def test_explain_says_when_it_may_lack_findings(pair):
     assert b"writer's records" not in pair.run("explain", "page", "Lost")[1]
     pair.east.informed = False
     assert b"writer's records" in pair.run("explain", "page", "Lost")[1]
+
+
+def test_only_a_failover_or_an_audit_has_a_report(pair):
+    pair.east.lose([])
+    pair.east.operations["r1"] = msgspec.structs.replace(pair.east.operations["f1"], id="r1", order=Rejoin("west"))
+    for path in ("/api/report", "/api/report/export"):
+        status, _, refusal = pair.call(f"{path}?operation=r1")
+        assert (status, "The latest is f1" in str(refusal)) == (404, True)
 
 
 def test_a_line_names_the_file_that_its_page_waits_for(pair):

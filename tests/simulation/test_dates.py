@@ -2,15 +2,18 @@
 
 import asyncio
 import time
+from email.utils import formatdate
 from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
+from siteswitch.frontends.gateway.s3.headers import _is_unchanged
 from siteswitch.guard import Payload
+from siteswitch.guard.files import File
 from siteswitch.guard.write import waves
 from siteswitch.protocol.keys import Body, Revision, Write
-from siteswitch.protocol.objects import Description, date_of
+from siteswitch.protocol.objects import Description, date_of, described
 from siteswitch_lab.simulation.layout import ALL, Layout
 from siteswitch_lab.simulation.run import run_script
 
@@ -60,6 +63,26 @@ async def put_after_the_clock_was_fast(world, *_):
     assert old < new < repaired <= world.loop.now
 
 
+async def put_while_the_clock_is_behind(world, *_):
+    """No client that holds earlier bytes is told that they are current."""
+
+    async def is_current(date):
+        row = await world.storage.sites["east"].shard(KEY).history(KEY)
+        file = File(KEY[1], row[0].version, BODY.size, described(row[0].data, BODY.digest))
+        return _is_unchanged(file, formatdate(date, usegmt=True))
+
+    await asyncio.sleep(8.1 - world.loop.now)
+    with patch.object(time, "time", lambda: world.loop.now + 3600):
+        _, held = await store(world, PUT)
+    assert await is_current(held) and await is_current(held + 10)
+    _, replaced = await store(world, PUT)
+    assert await is_current(replaced) and not await is_current(held)
+    await world.ask("east-web-0", world.services["east-web-0"].delete(*KEY), 20)
+    for _ in range(2):
+        _, anew = await store(world, PUT)
+        assert await is_current(anew) and not await is_current(replaced)
+
+
 async def put_older_bytes_back(world, *_):
     await asyncio.sleep(8.1 - world.loop.now)
     version, replaced = await store(world, PUT)
@@ -97,6 +120,7 @@ async def race_a_repair_ahead_of_the_clock(world, *_):
     [
         race_as_the_clock_is_set_back,
         put_after_the_clock_was_fast,
+        put_while_the_clock_is_behind,
         put_older_bytes_back,
         race_a_repair_ahead_of_the_clock,
     ],

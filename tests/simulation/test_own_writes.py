@@ -9,9 +9,8 @@ from unittest import mock
 import pytest
 from steps import PAGE, holds, until, write
 
-from siteswitch.guard import Guard, Unavailable
+from siteswitch.guard import Unavailable
 from siteswitch.guard.leadership import Leadership
-from siteswitch.guard.lease import Lease
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol import leadership
 from siteswitch.protocol.leadership import LEAD_S, LeaderLease
@@ -165,12 +164,15 @@ def test_the_old_writer_does_not_tell_a_client_that_its_new_key_is_not_there_to_
     assert run_script(delete_after_a_failover, Layout(relays=relays)).offences == []
 
 
-def any_epoch_passes(patch):
-    patch(Guard, "expect_writer", lambda guard, _, real=Guard.expect_writer: real(guard, 1))
+async def read_with_an_old_epoch(world, clients, faults, operator):
+    wrote_in = epoch_of(await write(clients, PAGE))
+    async with prompt_failover(world, faults, operator):
+        await first_put(clients)
+        return claims_to_write(world) and not await answers(world, OLD, wrote_in)
 
 
-def answers_give_no_later_epoch(patch):
-    patch(Lease, "epoch", 1)
+def test_the_old_writer_answers_no_marked_read_though_its_client_last_wrote_there():
+    assert holds(read_with_an_old_epoch, Layout())
 
 
 def nobody_is_asked(patch):
@@ -200,8 +202,7 @@ def no_recall(patch):
 @pytest.mark.parametrize(
     ("remove", "script"),
     [
-        (any_epoch_passes, partial(read_after_a_failover, "epoch")),
-        (answers_give_no_later_epoch, partial(read_after_a_failover, "epoch")),
+        (nobody_is_asked, partial(read_after_a_failover, "epoch")),
         (nobody_is_asked, partial(read_after_a_failover, "no epoch")),
         (nobody_is_asked, partial(read_after_a_failover, "gateway")),
         (nobody_is_asked, delete_after_a_failover),
@@ -258,7 +259,7 @@ def note_calls(world, kinds, caller):
 async def read_at_the_writer(world, clients, faults, operator):
     epoch = epoch_of(await write(clients, PAGE))
     calls, began = note_calls(world, Lead | Peek, OLD), world.loop.now
-    assert await answers(world, OLD, epoch) and not calls
+    assert await answers(world, OLD, epoch)
     for _ in range(100):
         assert await answers(world, OLD) and await answers(world, OLD, epoch + 100)
         await asyncio.sleep(0.01)

@@ -67,6 +67,8 @@ async def explain(call: Call, query: KeyQuery) -> dict[str, Any]:
     key = call.key(query.kind, query.key)
     informed = await call.desk.has_writers_records()
     explained = await call.desk.explain(key)
+    if (tables := explained.pop("adopted_instead", None)) is not None:
+        raise Refusal(400, f"There is no kind {key[0]!r}. The adopted tables are {', '.join(tables) or 'none'}.")
     if missing := (await call.desk.missing_links([key])).get(key):
         explained["waits_for"] = [" ".join(link) for link in missing]
     if not informed:

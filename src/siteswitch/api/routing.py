@@ -52,7 +52,8 @@ class Call:
 
     def key(self, kind: str, name: str) -> Key:
         if kind not in self.config.kinds and not is_row((kind, name)):
-            raise Refusal(400, f"There is no kind {kind!r}. The kinds are {', '.join(self.config.kinds)}.")
+            kinds = [*self.config.kinds, "and table:NAME for each adopted table"]
+            raise Refusal(400, f"There is no kind {kind!r}. The kinds are {', '.join(kinds)}.")
         most = MAX_ROW_NAME_BYTES if is_row((kind, name)) else MAX_NAME_BYTES
         if not 1 <= len(name.encode()) <= most:
             raise Refusal(400, f"A key is 1 to {most:,} bytes of UTF-8.")

@@ -8,6 +8,7 @@ from typing import Any
 
 from siteswitch.protocol.keys import Head, Key
 from siteswitch.protocol.links import is_on_its_way, unmet, until
+from siteswitch.protocol.transactions import TABLE, is_row
 from siteswitch.protocol.versions import show
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.tasks import together
@@ -39,7 +40,13 @@ async def explain(site: Site, key: Key) -> dict[str, Any]:
         if "/" not in f.operation
     ]
     sites = dict(zip(site.config.sites, await together(map(at, site.config.sites)), strict=True))
-    return {"kind": key[0], "key": key[1], "sites": sites, "findings": findings}
+    explained: dict[str, Any] = {"kind": key[0], "key": key[1], "sites": sites, "findings": findings}
+    if is_row(key) and not (findings or any(seen.get("revisions") for seen in sites.values())):
+        # "It has no row" would be false of a table that is spelled otherwise, or that is left out.
+        tokens = (await tables.standing(())).tokens if (tables := site.stores.tables()) else None
+        if key[0] not in (adopted := sorted(kind for kind in tokens or () if kind.startswith(TABLE))):
+            explained["adopted_instead"] = adopted
+    return explained
 
 
 async def _look(stores: Stores, key: Key, is_arriving: Callable[[Head], bool]) -> dict[str, Any]:

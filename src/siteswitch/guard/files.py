@@ -88,6 +88,12 @@ class Files:
         opened = await self._open(key, choose)
         return Opened(opened.file, opened.span, self._resuming(key, opened))
 
+    async def was_public(self, key: Key) -> bool:
+        """By the newest row that is here, for a file that cannot be read."""
+        with asking_the_database():
+            row = await self._stores.newest(key)
+        return bool(row and row.body and described(row.data, row.body.digest).public)
+
     async def _open(self, key: Key, choose: Choice) -> Opened:
         with counted("read"):
             key = await self._guard.brought(*key)

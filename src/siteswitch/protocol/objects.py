@@ -27,6 +27,8 @@ class Description(Struct, frozen=True, array_like=True):
     """Those that its upload asked for, by the names of their headers."""
     public: bool = False
     """Its ACL lets anyone read it."""
+    follows_a_delete: bool = False
+    """A deleted file had this name, and by another clock may have had a later date."""
 
     def data(self) -> bytes:
         return _MARK + msgspec.msgpack.encode(self)
@@ -55,3 +57,7 @@ def record_of(revision: Revision) -> Original | Description | None:
 
 def date_of(revision: Revision | None) -> int:
     return described(revision.data, revision.body.digest).modified if revision and revision.body else 0
+
+
+def follows_a_delete(revision: Revision) -> bool:
+    return isinstance(record := record_of(revision), Description) and record.follows_a_delete

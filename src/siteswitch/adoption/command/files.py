@@ -82,16 +82,21 @@ class Files:
         return {"Content-Type": mimetypes.guess_type(head.key[1])[0] or "application/octet-stream"}
 
     async def contradicts(self, found: Original, head: Head) -> bool:
-        """Whether the gateway's client gave the file other headers. Then equal bytes do not make the two agree."""
+        """Whether the gateway's client gave it other headers or another ACL. Then equal bytes make no agreement."""
         given = await self.own_headers(head, copied_too=False)
-        return given is not None and not are_alike(given, found.headers)
+        return given is not None and not await self._is_like(found, head, given)
 
     async def has_others_headers(self, listed: Listed, file: File) -> bool:
-        """Old code has replaced the headers alone. They are the file's own if a removal broke off."""
+        """Old code has replaced only the headers or the ACL. They are the file's own if a removal broke off."""
         if not (file.agreed_on(listed.etag) and await self.bucket.has_new_headers(listed, file.agreed)):
             return False
         found = await self.bucket.describe(listed.name)
-        return bool(found and not are_alike(await self.headers_to_write(file.head), found.headers))
+        return bool(found and not await self._is_like(found, file.head, await self.headers_to_write(file.head)))
+
+    async def _is_like(self, found: Original, head: Head, headers: dict[str, str]) -> bool:
+        """A bucket's ACLs are read only for a kind that has `public_acls`."""
+        has_acls = self._job.site.config.kinds[self.kind].public_acls
+        return are_alike(headers, found.headers) and (not has_acls or found.public == await self.is_public(head))
 
     async def is_in_doubt(self, file: File, *, finished: bool) -> bool:
         """After a give-up, its object may be wanted, or have been deleted. Once the first copy has finished, the guard

@@ -23,6 +23,8 @@ OVERRIDES = {f"response-{name.lower()}": name for name in STORED_HEADERS if name
 OF_THE_SOURCE = "x-amz-copy-source-"
 _STORED_BYTES = 8 << 10
 _RANGE = re.compile(r"bytes=([0-9]{0,18})-([0-9]{0,19})")
+_FRESHNESS = ("Cache-Control", "Expires")
+"""A cache renews its copy by those of a 304."""
 _CONDITIONS = ("if-match", "if-none-match", "if-modified-since", "if-unmodified-since")
 _SIGNING = "algorithm credential date expires signedheaders signature security-token content-sha256"
 _OTHERS = "decoded-content-length sdk-checksum-algorithm checksum-mode copy-source"
@@ -100,16 +102,26 @@ def expect_conditions(headers: Mapping[str, str], file: File, prefix: str = "") 
     match, none_match, modified_since, unmodified_since = (headers.get(prefix + name, "") for name in _CONDITIONS)
     if not matches(match, file) if match else _is_newer(file, unmodified_since):
         raise Error(412, "PreconditionFailed", "The file has changed.")
-    if matches(none_match.replace("W/", ""), file) if none_match else _is_newer(file, modified_since) is False:
+    if matches(none_match.replace("W/", ""), file) if none_match else _is_unchanged(file, modified_since):
         status, code = (412, "PreconditionFailed") if prefix else (304, "NotModified")
-        raise Error(status, code, "The file has not changed.", _validators(file))
+        stored = file.description.headers
+        freshness = {name: stored[name] for name in _FRESHNESS if name in stored and not prefix}
+        raise Error(status, code, "The file has not changed.", _validators(file) | freshness)
+
+
+def _is_unchanged(file: File, date: str) -> bool:
+    if file.description.follows_a_delete:  # A later date may be that of the deleted bytes.
+        return _seconds(date) == file.description.modified
+    return _is_newer(file, date) is False
 
 
 def _is_newer(file: File, date: str) -> bool | None:
     """None if that is no date. A file whose time is unknown may have changed at any time."""
-    if not (parts := parsedate_tz(date)) or not 1 <= parts[0] <= 9999:
-        return None
-    return not 0 < file.description.modified <= mktime_tz(parts)
+    return None if (seconds := _seconds(date)) is None else not 0 < file.description.modified <= seconds
+
+
+def _seconds(date: str) -> int | None:
+    return mktime_tz(parts) if (parts := parsedate_tz(date)) and 1 <= parts[0] <= 9999 else None
 
 
 def span_asked(call: Call, file: File) -> range | None:

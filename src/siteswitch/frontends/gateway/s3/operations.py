@@ -86,6 +86,9 @@ class Operations:
     async def describe_bucket(self, call: Call, body: Intake) -> web.StreamResponse:
         return respond("LocationConstraint" if "location" in call.query else "VersioningConfiguration", "")
 
+    async def was_public(self, key: Key) -> bool:
+        return await self._files.was_public(key)
+
     async def list_files(self, call: Call, body: Intake) -> web.StreamResponse:
         return await listings.list_files(self._files, call)
 

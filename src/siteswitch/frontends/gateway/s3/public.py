@@ -9,7 +9,7 @@ from siteswitch.frontends.gateway.s3.calls import Call
 from siteswitch.frontends.gateway.s3.documents import Error
 from siteswitch.frontends.gateway.s3.intake import Intake
 from siteswitch.frontends.gateway.s3.operations import Operations
-from siteswitch.guard import NotFound
+from siteswitch.guard import Missing, NotFound
 from siteswitch.guard.files import File
 
 _OF_S3 = frozenset(HmacV1Auth.QSAOfInterest)
@@ -47,6 +47,10 @@ class PublicReads:
             return await self._operations.get(call, Intake(call, None, 0), admit)
         except NotFound:
             if by_prefix:
+                raise
+            raise _denied() from None
+        except Missing:  # Or a stranger would learn that a private file had this name.
+            if by_prefix or await self._operations.was_public(call.key):
                 raise
             raise _denied() from None
         finally:
