@@ -446,7 +446,7 @@ async def test_a_new_writer_serves_neither_a_draft_nor_its_old_cache(app, gatewa
         cache.pipeline().set("page", "old").delete(MARKER).lpush(MARKER, "jammed").execute()
         # Until the gateway has told the controllers of that, a failover could end either way.
         jam = "west application's cache"
-        wait_for(app.lab.folder, "news of the cache", lambda: jam in json.dumps(app.must("status")["sites"]["west"]))
+        wait_for(app.lab.folder, "news of the cache", lambda: "WRONGTYPE" in json.dumps(app.must("status")["sites"]))
         failover = app.fail_over(outcome="needs_attention")
         assert failover["complete"]
         assert jam in failover["reason"]
