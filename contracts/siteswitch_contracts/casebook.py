@@ -61,6 +61,15 @@ async def test_each_conflict_is_counted_though_its_line_shows_another_finding(ca
     assert await casebook.conflicts() == 1
 
 
+async def test_a_keys_findings_can_be_read_from_a_version_on(casebook):
+    wanted = [finding(A, version=6), finding(A, "two", version=7, state="restored"), finding(B, version=2)]
+    await casebook.record([*wanted, finding(A, version=5), finding(A, version=8), finding(C, version=9)])
+    await casebook.forget([finding(A, version=8)])
+    found = await casebook.findings_from([(B, 0), (A, 6)])
+    assert found == sorted(wanted, key=lambda one: one.identity)
+    assert await casebook.findings_from([]) == []
+
+
 async def test_a_forgotten_finding_is_left_out_until_it_changes(casebook):
     await casebook.record([finding(A), finding(B, "two", state="conflict")])
     await casebook.forget([finding(A), finding(B, "two")])

@@ -412,6 +412,7 @@ async def test_a_keys_losses_are_known_even_once_they_are_released(rows):
     assert await rows.losses_above([(A, v(1))]) == [loss(A, 2), loss(A, 3, b"sent")]
     assert await rows.losses_above([(B, 0), (A, v(2))]) == [loss(A, 3, b"sent"), loss(B, 4)]
     assert await rows.losses_above([]) == []
+    assert await rows.losses_above([(B, 0), (A, 0)], 2) == [loss(A, 2), loss(A, 3, b"sent"), loss(B, 4)]
 
 
 async def test_a_void_range_spares_deletes(rows):

@@ -8,6 +8,6 @@
 
 **Fix.** A read judges the newest eight losses, with only their findings, and goes on to more only if none of them withholds the key. So does the check of a link. A conditional put of a lost key still judges them all, since any may be its first try.
 
-**Cost.** None.
+**Cost.** One more index of the table `losses`.
 
 **Test.** `test_a_read_of_a_lost_key_judges_only_its_newest_losses`, in tests/simulation/test_link_rule.py.
