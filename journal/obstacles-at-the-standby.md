@@ -29,5 +29,5 @@ Later transactions wait behind them, so none shows in part, and all else goes on
 
 ## What is left
 
-While a later try runs, arriving transactions wait for it. That is a quarter of the time at most, but in ever longer stretches until the function is mended. Three tries that time out because the database is frozen count too. Sound rows are then listed for a moment, and a failover in that moment reports them as `dangling`.
+While a later try runs, arriving transactions wait for it. That is a quarter of the time at most, but in ever longer stretches until the function is mended.
 A `pg_restore` is never ended. A prepared transaction, or a superuser's session where the harness is none, cannot be: its rows are listed as waiting, but whatever else of a failover needs its lock still waits.
