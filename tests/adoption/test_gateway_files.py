@@ -22,10 +22,11 @@ from urllib.parse import parse_qsl, urlsplit
 import boto3
 import pytest
 from adoption.s3_histories import CONDITIONAL, PLAIN, UNKNOWN, Call, has_an_order
+from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 from botocore import auth, awsrequest, credentials
 from botocore.config import Config
-from botocore.exceptions import ClientError, IncompleteReadError, ResponseStreamingError
+from botocore.exceptions import ClientError, IncompleteReadError, ReadTimeoutError, ResponseStreamingError
 
 from siteswitch.frontends.gateway import process
 from siteswitch.frontends.gateway.s3.operations import Operations
@@ -375,6 +376,43 @@ async def test_a_copy_whose_resend_another_gateway_refused_has_no_effect(app, me
         else:
             return
     pytest.fail("The copy took effect after its client was told NoSuchKey.")
+
+
+@pytest.mark.parametrize("first", ["put_object", "copy_object", "complete_multipart_upload"])
+async def test_a_call_whose_client_has_hung_up_replaces_no_later_put(app, media, monkeypatch, first):
+    config, store, name = load_config(app.path_of("east")), Operations._store, f"abandoned-{first}"
+    begun, freed, ended = asyncio.Event(), asyncio.Event(), asyncio.Event()
+
+    async def store_late(*arguments, **options):
+        begun.set()
+        await freed.wait()
+        try:
+            return await store(*arguments, **options)
+        finally:
+            ended.set()
+
+    def abandon(url):
+        keys = gateways.ACCESS_KEY, gateways.secret_key(app.lab)
+        options = {"Body": b"abandoned"} if first == "put_object" else {"CopySource": "media/abandoned"}
+        if first == "complete_multipart_upload":
+            options = begin_upload(Bucket(app.lab, url, "media", keys), name, [b"abandoned"])
+        with contextlib.suppress(ReadTimeoutError, ClientError):
+            getattr(Bucket(app.lab, url, "media", keys, tries=1, read_timeout=1), first)(name, **options)
+
+    await asyncio.to_thread(media.put_object, "abandoned", Body=b"abandoned")
+    monkeypatch.setattr(Operations, "_store", store_late)
+    async with process._guarding(config, "east") as (site, _, opened):
+        await (
+            runner := web.ServerRunner(web.Server(Service(Operations(site, opened), Signatures(config)).answer))
+        ).setup()
+        await web.TCPSite(runner, "127.0.0.1", 0).start()
+        while not begun.is_set():
+            await asyncio.to_thread(abandon, "http://{}:{}".format(*runner.addresses[0]))
+        await asyncio.to_thread(media.put_object, name, Body=b"later")
+        freed.set()
+        await ended.wait()
+        await runner.cleanup()
+    assert await asyncio.to_thread(media.read, name) == b"later"
 
 
 def test_a_resent_completion_is_answered_by_a_gateway_that_never_had_the_upload(app, media):

@@ -59,7 +59,7 @@ class Operations:
         self.buckets = {name: kind for name, kind in sorted(site.config.kinds.items()) if kind.body and not kind.render}
         self.most_bytes = site.config.gateway.max_file_bytes
         self._copies: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
-        """A copy goes on when its client hangs up, so its resend waits for it."""
+        """A copy may be past withdrawing when its client hangs up, so its resend waits for it."""
         site.tasks.spawn(repeat("dropping abandoned uploads", self._uploads.drop_the_abandoned, _SWEEP_S))
 
     async def expect_role(self, call: Call) -> None:
@@ -122,10 +122,9 @@ class Operations:
                 pieces, lambda: f'"{body.md5.hexdigest()}"', stored, body.checksums, public
             )
             once = tries.idempotency_key(call, payload.digest.hex())
-            store = partial(self._store, call.key, payload, description, once, tries.is_first(call), arrival=arrival)
+            store = partial(self._store, call, payload, description, once, tries.is_first(call), arrival=arrival)
             async with self._refusing_for_good(call, "put", call.key, once):
-                is_gone = partial(has_hung_up, call.request)
-                await self._while_it_matches(call, condition, partial(store, is_gone=is_gone))
+                await self._while_it_matches(call, condition, store)
         return web.Response(headers={"ETag": description.etag, **body.checksums})
 
     async def _copy(self, call: Call) -> Fields:
@@ -164,7 +163,7 @@ class Operations:
             payload, description = await _copy_of(call, source)
             # A copy onto itself replaces only the version that it read, or it would undo a later put or delete.
             read = Head(call.key, source.file.version, False, 0, None, ())
-            store = partial(self._store, call.key, payload, description, once, tries.is_first(call))
+            store = partial(self._store, call, payload, description, once, tries.is_first(call))
             if self._source_key(call) != call.key:
                 return await self._while_it_matches(call, condition, store), description
             if condition and not condition.one_of:
@@ -197,24 +196,24 @@ class Operations:
 
     async def _store(
         self,
-        key: Key,
+        call: Call,
         body: Payload,
         description: Description,
         once: str | None,
         first_try: bool,
         condition: Condition | None,
-        is_gone: Callable[[], bool] | None = None,
         arrival: Arrival | None = None,
     ) -> Version:
+        """Every put goes through here, so none outlasts its client, however long its bytes took to gather."""
         receipt = await self._guard.put(
-            *key,
+            *call.key,
             data=description.data(),
             body=body,
             condition=condition,
             idempotency_key=once,
             first_try=first_try,
             dated=True,
-            has_hung_up=is_gone,
+            has_hung_up=partial(has_hung_up, call.request),
             arrival=arrival,
         )
         return receipt.version
@@ -332,7 +331,7 @@ class Operations:
             pieces = checksums.joined(map(upload.pieces, chosen), listed, call.headers, type_, sums)
             payload, description = await _gather(pieces, lambda: etag, upload.headers, sums, upload.public)
             try:
-                store = partial(self._store, call.key, payload, description, once, not upload.in_doubt)
+                store = partial(self._store, call, payload, description, once, not upload.in_doubt)
                 await self._while_it_matches(call, condition, store)
             except OutcomeUnknown:
                 upload.in_doubt = etag
