@@ -18,9 +18,10 @@ from siteswitch.operations.status.survey import Survey
 from siteswitch.protocol.election import Candidate
 from siteswitch.protocol.messages.keepers import Promise
 from siteswitch.protocol.messages.scribes import SetArming
-from siteswitch.protocol.operations import Arm, Disarm, Failover, Rejoin, Switch
+from siteswitch.protocol.operations import CONSENTED, HOOKS, Arm, Disarm, Failover, Rejoin, Switch
 from siteswitch.recovery import forecast
 from siteswitch.scribe.move import Move
+from siteswitch.scribe.term import Term
 from siteswitch_lab.simulation.armed import Sentry
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import ALL, MIXED, Layout
@@ -28,6 +29,7 @@ from siteswitch_lab.simulation.run import run_armed, run_script
 
 CARRIED = Layout(carry_bytes=ALL)
 FIRER, SCRIBE = "west-controller-0", "west-scribe-0"
+MAKE_SAFE = Term.make_safe
 
 
 class Scene:
@@ -436,6 +438,24 @@ def test_disarm_ends_it(when):
     play(disarm, when)
 
 
+async def disarm_an_unsafe_arming(scene):
+    """Only the writer's own keeper has the arming, until its links return."""
+    await write(scene.clients)
+    with contextlib.ExitStack() as cut:
+        scene.at("SetArming", lambda: cut.enter_context(FIRING["east hears and sends nothing"](scene)))
+        assert (await scene.operator.order(Arm("west", after_s=8))).outcome == "unknown"
+        scene.operator._choose_controller = lambda _: FIRER
+        disarmed = await scene.operator.order(Disarm())
+        del scene.operator._choose_controller
+    assert disarmed.outcome == "done"
+    await asyncio.sleep(6)
+    await scene.expect_disarmed(None)
+
+
+def test_disarm_ends_an_arming_that_is_not_safe_yet():
+    play(disarm_an_unsafe_arming)
+
+
 async def disarm_unseen(scene):
     """The firer freezes with its checks done. East comes back, is disarmed, and is lost again."""
     await scene.arm(lose_at_most=1_000)
@@ -624,6 +644,105 @@ async def die_after_opening(scene):
 
 def test_one_that_has_opened_is_finished_by_the_next_controller():
     play(die_after_opening)
+
+
+def cut_the_witness(scene):
+    return scene.faults.cut([("west", "witness"), ("witness", "west")])
+
+
+async def record_of(scene, id_):
+    return await scene.world.ask(FIRER, scene.world.services[FIRER]._casebook.operation(id_), 5)
+
+
+async def lose_the_witness_between_hooks(scene, cut_s, outcome, told):
+    log = install(scene.world, warm=("after", 5, True, 0), dns=("after", 0, True, 1))
+    await scene.arm()
+    await asyncio.sleep(3)
+    with scene.faults.stopped("east"):
+        await until(lambda: log)
+        await asyncio.sleep(2.8)
+        with cut_the_witness(scene):
+            await asyncio.sleep(cut_s)
+        failover = await scene.fired()
+        await asyncio.sleep(15)
+        record = await record_of(scene, failover.id)
+    scene.world.config.hooks.clear()
+    assert (failover.outcome, log) == (outcome, [("warm", "west"), *(("dns", writer) for writer in told)])
+    assert [result.writer for result in record.hooks] == ["west", "west"]
+
+
+def test_an_after_hook_waits_until_the_writer_is_confirmed():
+    play(lose_the_witness_between_hooks, 3, "done", ["west"])
+
+
+def test_an_after_hook_that_was_told_of_no_writer_is_owed():
+    play(lose_the_witness_between_hooks, 45, "needs_attention", [None, "west"])
+
+
+async def take_effect_late(scene):
+    log = install(scene.world, dns=("after", 0, True, 0))
+    with scene.faults.stopped("east"):
+        await asyncio.sleep(2)
+        with contextlib.ExitStack() as cut, mock.patch.object(Term, "make_safe", autospec=True) as make_safe:
+            make_safe.side_effect = lambda *args: (cut.enter_context(cut_the_witness(scene)), MAKE_SAFE(*args))[1]
+            assert (await scene.operator.order(Failover("west"), 300)).outcome == "unknown"
+        await until(lambda: ("dns", "west") in log)
+    scene.world.config.hooks.clear()
+    assert log == [("dns", None), ("dns", "west")]
+
+
+def test_a_failover_that_takes_effect_late_tells_its_hooks():
+    play(take_effect_late)
+
+
+async def lose_the_witness_before_the_hook(scene, moment):
+    log = install(scene.world, stop=("before", 6, True, 0))
+    await scene.arm()
+    await asyncio.sleep(3)
+
+    async def blip():
+        with cut_the_witness(scene):
+            await asyncio.sleep(8)
+
+    def step(move, name, step=Move.step):
+        if name == moment:
+            scene.faults.begin(blip())
+        step(move, name)
+
+    with scene.faults.stopped("east"), mock.patch.object(Move, "step", step):
+        await until(lambda: log)
+        began = scene.world.loop.now
+        await write(scene.clients, site="west")
+        assert scene.world.loop.now - began > 5.9
+        await scene.fired()
+    scene.world.config.hooks.clear()
+    assert log == [("stop", "east")]
+
+
+@pytest.mark.parametrize("moment", [CONSENTED, HOOKS])
+def test_the_first_write_waits_for_the_before_hook_though_the_witness_drops_out(moment):
+    play(lose_the_witness_before_the_hook, moment)
+
+
+async def lose_the_only_scribe_in_the_hook(scene):
+    """No site writes until it is back, as whenever a writer's only scribe dies."""
+    log = install(scene.world, stop=("before", 9, True, 0))
+    await scene.arm()
+    await asyncio.sleep(3)
+    with scene.faults.stopped("east"):
+        await until(lambda: log)
+        began = scene.world.loop.now
+        with scene.dead(SCRIBE):
+            await asyncio.sleep(1)
+        await asyncio.sleep(2)
+        await write(scene.clients, site="west")
+        assert 8.9 < scene.world.loop.now - began < 11
+        assert (await scene.fired()).outcome == "done"
+    scene.world.config.hooks.clear()
+
+
+def test_a_restarted_scribe_waits_for_the_before_hook():
+    play(lose_the_only_scribe_in_the_hook, layout=replace(CARRIED, scribes=1))
 
 
 async def upgrade(scene):

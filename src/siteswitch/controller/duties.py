@@ -1,21 +1,28 @@
-"""What a switch or a rehearsal at the other site owes the application, should that site's controllers be lost.
+"""What an operation owes the application, though no controller is running it.
 
-It follows from the operation's record, which is left as it is: only the other site knows how the operation ended.
+A move that has ended here may owe hooks. A switch or a rehearsal at the other site may owe a release or a stop, should
+that site's controllers be lost. Its record is then left as it is: only the other site knows how it ended.
 """
 
+import contextlib
 import copy
 import math
+from functools import partial
+from itertools import takewhile
 
 from siteswitch.controller import hooks
+from siteswitch.operations.armed_failover import run_before_hooks
 from siteswitch.operations.colleagues import Colleagues
 from siteswitch.operations.jobs import Jobs, under_way
 from siteswitch.operations.moves import await_scribe
-from siteswitch.operations.run import Run, notable, site_running
-from siteswitch.protocol.operations import STOP_JOBS, Operation, Rehearse, Switch
+from siteswitch.operations.run import Ended, Run, notable, site_running
+from siteswitch.protocol.moves import way_back_of
+from siteswitch.protocol.operations import STOP_JOBS, Failover, Operation, Rehearse, Switch
 from siteswitch.runtime import clock
 from siteswitch.site import Site
 
 _ASK_S, _AGAIN_S = 1.5, 0.3
+_ORDERS_READ = 20
 
 
 class Duties:
@@ -28,6 +35,32 @@ class Duties:
         repeat = self._site.journal.rest.repeat
         self._site.tasks.spawn(repeat("releasing held requests", self._release_requests, 1))
         self._site.tasks.spawn(repeat("keeping jobs stopped", self._keep_jobs_stopped, _AGAIN_S))
+        self._site.tasks.spawn(repeat("running hooks that are owed", self._run_owed_hooks, 1))
+
+    async def _run_owed_hooks(self) -> None:
+        """A later move of the writer has hooks of its own, and ends the debt."""
+        site, casebook = self._site, self._site.stores.casebook
+        if not (site.config.hooks and self._colleagues.leads() and (state := site.journal.state_if_known())):
+            return
+        latest = [one for one in await casebook.operations(_ORDERS_READ) if isinstance(one.order, Switch | Failover)]
+        moves = list(takewhile(lambda move: move.outcome, latest))
+        if len(moves) == len(latest) and (mover := await casebook.operation(state.operation)):
+            moves.append(mover)
+        for move in moves:
+            is_latest = state.operation in (move.id, way_back_of(move.id), move.checked_after)
+            is_unfinished = state.failover and state.failover.operation == move.id and not move.late
+            if not is_latest or is_unfinished or move.outcome in (None, "refused"):
+                continue
+            owes_before = move.owes_before and state.operation == move.id
+            if site_running(site, move) == site.name and (owes_before or hooks.is_owed(move, state.writer)):
+                run = Run(site, move, self._colleagues)
+                if await run.reaches_quorum() and site.journal.state.operation == state.operation:
+                    with contextlib.suppress(Ended):  # Another controller has changed its record.
+                        if owes_before:
+                            await run_before_hooks(run, partial(hooks.before, run))
+                        if hooks.is_owed(move, state.writer):
+                            await hooks.pay(run, state.writer)
+                return
 
     async def _unfinished(self) -> list[Operation]:
         return [op for op in await notable(self._site) if isinstance(op.order, Switch | Rehearse) and not op.outcome]

@@ -1,5 +1,8 @@
 """Runs the operator's commands and webhooks around an operation, each within its deadline, and records their results.
 
+A move is `done` only once its `after` hooks have been told the confirmed writer. Until then they are owed, and
+`duties.py` runs them when they can be.
+
 A hook learns of the operation as JSON. No shell is involved, so a title or a reason can never become a command.
 """
 
@@ -17,6 +20,7 @@ import msgspec
 
 from siteswitch.config import Config, ConfigError, Hook
 from siteswitch.config.secrets import environment_without
+from siteswitch.network.calls import Unreachable
 from siteswitch.operations.failover import left_for_hooks_s
 from siteswitch.operations.run import Ended, Run
 from siteswitch.protocol import operations
@@ -30,8 +34,11 @@ _PIPE_BYTES = 1 << 20
 _WATCHDOG = '[ "$(timeout "$1" head -n 1)" ] || kill -s KILL -- "-$2" 2>/dev/null'
 _WATCHDOG_SLACK_S = 1.0
 _Emergency = operations.Failover | operations.Abort
+_Move = operations.Switch | operations.Failover
 _MEND = "Mend the hook, then run the same command again."
 _UNWELL = "Look at the application at the site that now writes."
+_OWED = "Its `after` hooks were told of no writer, since fewer than two places answer. They run again when two do."
+_QUORUM_S = 30.0
 _HEALTH_TRY_S, _HEALTH_AGAIN_S = 5.0, 0.25
 
 
@@ -55,7 +62,7 @@ async def around(run: Run, perform: Callable[[Run], Awaitable[Ended]]) -> Ended:
     if run.operation.armed_by and not run.operation.has_step(operations.CONSENTED):
         return ending  # A hook may move the traffic or stop the old site, which is to resume.
     rehearsed = isinstance(order, operations.Rehearse)
-    moments: tuple[Moment, ...] = ("after", "abort") if ending.outcome == "aborted" or rehearsed else ("after",)
+    moments = _last_moments(order, ending)
     await fire(run, moments, ending, left_for_hooks_s(run) if isinstance(order, operations.Failover) else math.inf)
     failures += _failures(run, ("pause", "resume", *moments))
     if rehearsed and failures and ending.outcome == "done":
@@ -64,7 +71,35 @@ async def around(run: Run, perform: Callable[[Run], Awaitable[Ended]]) -> Ended:
     is_judged = ending.outcome == "done" or (ending.outcome == "aborted" and run.jobs_stopped_at is not None)
     if is_judged and any(one.name in checks and not one.succeeded for one in run.operation.hooks):
         ending = Ended("needs_attention", ending.happened, f"{_UNWELL} {ending.next_step}".strip())
+    if ending.outcome != "refused" and is_owed(run.operation, None):
+        failures.append(_OWED)
+        if ending.outcome == "done":
+            ending = Ended("needs_attention", ending.happened, f"Mend the links. {ending.next_step}".strip())
     return Ended(ending.outcome, " ".join([ending.happened, *failures]), ending.next_step)
+
+
+def _last_moments(order: operations.AnyOrder, ending: Ended) -> tuple[Moment, ...]:
+    return ("after", "abort") if ending.outcome == "aborted" or isinstance(order, operations.Rehearse) else ("after",)
+
+
+def is_owed(operation: operations.Operation, writer: str | None) -> bool:
+    return isinstance(operation.order, _Move) and any(result.is_owed(writer) for result in operation.hooks)
+
+
+async def pay(run: Run, writer: str) -> None:
+    """Runs the hooks that a move which has ended still owes, and adds that to its record."""
+    operation = run.operation
+    assert operation.outcome
+    ending = Ended(operation.outcome, operation.reason.replace(f" {_OWED}", ""))
+    moments = _last_moments(operation.order, ending)
+    due = {(name, when) for name, hook in _hooks_of(run).items() for when in hook.when if when in moments}
+    operation.hooks = [one for one in operation.hooks if (one.name, one.when) in due or not one.is_owed(writer)]
+    # The record stays as it is until they have ended, so that a controller which dies here leaves the debt.
+    await fire(run, moments, ending)
+    if not is_owed(operation, writer):
+        told = f"Its `after` hooks have since been told that {writer} writes."
+        operation.reason = " ".join([ending.happened, told, *_failures(run, moments)])
+        await run.save()
 
 
 async def before(run: Run) -> None:
@@ -73,30 +108,40 @@ async def before(run: Run) -> None:
 
 async def fire(run: Run, moments: tuple[Moment, ...], ending: Ended | None = None, limit_s: float = math.inf) -> bool:
     """Run the hooks that are due, by their `order`, and return whether all succeeded. A takeover repeats only unended
-    ones. Once a failure has stopped the operation, the later hooks that would have prepared it are left out."""
+    and owed ones. Once a failure has stopped the operation, later hooks that would have prepared it are left out."""
     operation = run.operation
     if operation.order.dry_run:
         return True
-    operation.hooks = [result for result in operation.hooks if result.succeeded is not None]
-    ended = {(result.name, result.when) for result in operation.hooks}
-    type_ = type(operation.order).__struct_config__.tag
-    hooks = {name: hook for name, hook in run.site.config.hooks.items() if type_ in hook.operations}
+    hooks = _hooks_of(run)
     may_stop = moments in (("before",), ("pause",)) and not isinstance(operation.order, _Emergency)
     holds_requests = moments in (("pause",), ("resume",))  # The switch has only just heard from a quorum.
-    if not holds_requests and any(when in hook.when for hook in hooks.values() for when in moments):
-        await run.reaches_quorum()
-    deadline = clock.now() + limit_s
-    for turn in sorted({hook.order for hook in hooks.values()}):
+    has_moved = isinstance(operation.order, _Move) and ending and ending.outcome in ("done", "needs_attention")
+    operation.hooks = [result for result in operation.hooks if result.succeeded is not None]
+    deadline, patience_s = clock.now() + limit_s, min(_QUORUM_S, limit_s / 2) if has_moved else 0
+    for turn in sorted({hook.order for hook in hooks.values() if set(hook.when) & set(moments)}):
         if may_stop and _failures(run, moments):
             break
+        if not holds_requests:
+            asked_at = clock.now()
+            with contextlib.suppress(Unreachable):
+                await run.state(patience_s)
+            patience_s -= clock.now() - asked_at
+        writer = state.writer if (state := run.confirmed_state) else None
         async with asyncio.TaskGroup() as group:
             for (name, hook), when in product(hooks.items(), moments):
-                if hook.order == turn and when in hook.when and (name, when) not in ended:
-                    operation.hooks.append(result := HookResult(name, when))
+                earlier = [one for one in operation.hooks if (one.name, one.when) == (name, when)]
+                if hook.order == turn and when in hook.when and all(writer and one.is_owed(writer) for one in earlier):
+                    result = HookResult(name, when, writer=writer)
+                    operation.hooks = [*(one for one in operation.hooks if one not in earlier), result]
                     timeout_s = min(hook.timeout_s, max(deadline - clock.now(), 0))
                     group.create_task(_call(run, hook, _event(run, when, ending), result, timeout_s))
                     run.touch()
     return not _failures(run, moments)
+
+
+def _hooks_of(run: Run) -> dict[str, Hook]:
+    type_ = type(run.operation.order).__struct_config__.tag
+    return {name: hook for name, hook in run.site.config.hooks.items() if type_ in hook.operations}
 
 
 def longest_s(config: Config, moments: tuple[Moment, ...]) -> float:

@@ -6,6 +6,7 @@ A hook may stop that site, so none runs until the opening is safe, and nothing s
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Awaitable, Callable, Coroutine
 from functools import partial
 
@@ -25,6 +26,18 @@ _READY_S = 5.0
 _ENDING_S, _ASK_S, _AGAIN_S = 6.0, 1.5, 0.1
 _NEXT = "It is disarmed. The old site resumes by itself if it can. If it is lost, run `failover --to {} --dry-run`."
 Hooks = Callable[[], Coroutine[None, None, object]]
+
+
+async def run_before_hooks(run: Run, before: Hooks) -> None:
+    """They are told to act on the old site, so a controller that wakes late must see that it is still out."""
+    with contextlib.suppress(*FAULTS):  # The journal decides that, so the database need not answer.
+        await run.save()
+    state = await run.state(math.inf)
+    if state.operation == run.operation.id and state.sites[run.site.peer_name].standing != "member":
+        await before()
+    run.operation.owes_before = None
+    if run.operation.outcome:
+        await run.save()
 
 
 class Firing:
@@ -67,6 +80,7 @@ class Firing:
                 return self._declined(f"{site.name} is not ready. {readiness.summary(problems)}")
             await asyncio.sleep(_AGAIN_S)
         run.operation.repairs_at_once, run.operation.checked_after = True, state.operation
+        run.operation.owes_before = self._is_hooked or None
         await run.save()
         return None
 
@@ -90,21 +104,13 @@ class Firing:
 
     def _begin_hooks(self) -> asyncio.Future[object]:
         """They run while the scribe is followed, so that it can tell slow hooks from a dead controller."""
-        self._hooks = self._hooks or self._site.tasks.spawn(self._run_hooks())
+        self._hooks = self._hooks or self._site.tasks.spawn(run_before_hooks(self._run, self._before))
         return self._hooks
 
-    async def _run_hooks(self) -> None:
-        """They are told to act on the old site, so a controller that wakes late must see that it is still out."""
-        with contextlib.suppress(*FAULTS):  # The journal decides that, so the database need not answer.
-            await self._run.save()
-        await self._site.journal.survey()
-        state = self._run.confirmed_state
-        if (
-            state
-            and state.operation == self._run.operation.id
-            and state.sites[self._site.peer_name].standing != "member"
-        ):
-            await self._before()
+    def close(self) -> None:
+        """Hooks that have yet to end stay owed."""
+        if self._hooks:
+            self._hooks.cancel()
 
     async def _report(self, report: Callable[[], Awaitable[Ended]]) -> Ended:
         await self._begin_hooks()  # The scribe or the controller may have changed before they had all run.

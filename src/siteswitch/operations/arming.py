@@ -19,11 +19,13 @@ from siteswitch.protocol.cases import Armed, Disarmed
 from siteswitch.protocol.messages.scribes import SetArming
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import persist
+from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.site.introspection import VERSION
 
 _DISARMED = "disarmed"
 _RECORD = "record it in the journal"
+_ORDERS_READ = 200
 _RECORDING_S, _LOOKING_S, _LATELY_S = 3.0, 0.5, 1.0
 
 
@@ -53,6 +55,8 @@ async def arm(run: Run, order: operations.Arm, observer: Observer) -> Ended:
     except FAULTS:
         return Ended("unknown", "Contact was lost, and it may or may not be armed.", "Ask `status`, or run `disarm`.")
     await site.journal.survey()
+    if await is_held_back(site, arming):
+        return Ended("aborted", "It was disarmed as it was being armed.", "See `status` before you decide again.")
     return Ended("done", f"Armed. {happened}")
 
 
@@ -88,21 +92,22 @@ async def disarm(run: Run, order: operations.Disarm) -> Ended:
     site = run.site
     if run.resumed:  # An operator may have armed it again since.
         return Ended("unknown", "Its controller stopped, and it may or may not have been disarmed.", "Ask `status`.")
-    arming = (await run.state()).arming
+    state = await run.state()
+    arming = state.arming
     happened = "No failover is armed now." if arming.is_armed else "No failover was armed."
     if order.dry_run:
         return Ended("done", "It would be disarmed." if arming.is_armed else happened)
     run.step(_RECORD)
     await run.save()
-    held_back = arming.is_armed and arming.to == site.name and await _hold_back(site, arming)
+    held_back = state.writer != site.name and await _hold_back(site, arming)
     if held_back and not hears_a_writer(site):
         return Ended("done", happened)  # The journal follows when the writer is back.
     try:
         async with asyncio.timeout(_RECORDING_S):
             await persist(partial(_record_disarming, run), _RECORDING_S)
     except FAULTS:
-        if arming.is_armed and not held_back:
-            next_step = "See `status`." if arming.to == site.name else f"Run `disarm --via {arming.to}`."
+        if not held_back:  # Even if none is seen here, an arming may be among the writer's unsafe entries.
+            next_step = f"Run `disarm --via {site.peer_name}`." if state.writer == site.name else "See `status`."
             return Ended("needs_attention", "It may still be armed, or may be firing now.", next_step)
     if arming.is_armed and site.journal.state.operation == arming.failover:
         return Ended("needs_attention", "It had just fired, and the writes have moved.", "See `history`.")
@@ -110,11 +115,21 @@ async def disarm(run: Run, order: operations.Disarm) -> Ended:
 
 
 async def _hold_back(site: Site, arming: Arming) -> bool:
-    """Whether it can never move the writes now, whatever the journal says."""
+    """Whether no `arm` that has been ordered so far can move the writes now, whatever the journal comes to say.
+
+    Each is on record here before it asks the writer, so the note also names those that the journal does not show yet.
+    """
+    casebook = site.stores.casebook
     with contextlib.suppress(*FAULTS):
-        await site.stores.rows[0].set_bookmark(_DISARMED, arming.operation)
-        fired = await site.stores.casebook.operation(arming.failover)
-        return not fired or fired.outcome == "refused"
+        async with asyncio.timeout(_RECORDING_S):
+            arms = [one for one in await casebook.operations(_ORDERS_READ) if isinstance(one.order, operations.Arm)]
+            ids = {arming.operation, *(one.id for one in arms if one.outcome != "refused")}
+            await site.stores.rows[0].set_bookmark(_DISARMED, "\n".join(sorted(ids)))
+            unsure = {one.id for one in arms if one.outcome in (None, "unknown")}
+            unsure |= {arming.operation} if arming.is_armed else set()
+            fired = await together(casebook.operation(Arming(id_).failover) for id_ in sorted(unsure))
+        # An earlier arming's failover that has ended is history, and this one's may yet open unless it was refused.
+        return all(not one or (one.outcome == "refused" if one.id == arming.failover else one.outcome) for one in fired)
     return False
 
 
@@ -127,7 +142,7 @@ async def _record_disarming(run: Run) -> None:
 
 
 async def is_held_back(site: Site, arming: Arming) -> bool:
-    return (await site.stores.rows[0].bookmarks()).get(_DISARMED) == arming.operation
+    return arming.operation in (await site.stores.rows[0].bookmarks()).get(_DISARMED, "").split("\n")
 
 
 async def standing(site: Site) -> tuple[Armed | None, Disarmed | None]:

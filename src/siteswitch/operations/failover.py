@@ -56,8 +56,8 @@ async def failover(run: Run, order: operations.Failover, observer: Observer, bef
     try:
         async with asyncio.timeout(max(left_s, _LEAST_S)) as deadline:
             if run.operation.armed_by:
-                firing = Firing(run, observer.survey, before, report)
-                return await run.carry_out(armed.TABLE, firing.actions, firing.observe)
+                with contextlib.closing(Firing(run, observer.survey, before, report)) as firing:
+                    return await run.carry_out(armed.TABLE, firing.actions, firing.observe)
             failing = _FailingOver(run, order, observer, report)
             return await run.carry_out(TABLE, failing.actions, failing.observe)
     except TimeoutError:

@@ -172,6 +172,14 @@ class HookResult(Struct):
     """None while it runs."""
     seconds: float = 0
     detail: str = ""
+    writer: str | UnsetType | None = UNSET
+    """The one that it was told of. Releases up to 0.7.0 did not record that."""
+
+    def is_owed(self, writer: str | None) -> bool:
+        """A hook that follows a move acts on the writer, so it has not done its work until it was told the true one."""
+        if self.when not in ("after", "abort") or self.writer is UNSET:
+            return False
+        return self.writer is None or writer not in (None, self.writer)
 
 
 T = TypeVar("T")
@@ -261,6 +269,8 @@ class Operation(Struct):
     """The ids of the switches that a switch waits for, as a JSON array."""
     armed_by = _Note("armed by", str)
     """For a failover that no operator has ordered, the `arm` that has."""
+    owes_before = _Note("owes before", bool)
+    """For an armed failover, that its `before` hooks have yet to end. Its first write waits for them."""
     repairs_at_once = _Note("repair", bool)
     """A failover that a release up to 0.5.0 made does not, nor does one whose record was lost."""
 
