@@ -22,5 +22,5 @@ The same check found that a way back could start over minutes after its switch h
 
 ## What is left
 
-Writes stay down until an operator acts if the old site has no controller for 15 s, or if the new site loses all its guards together with all its controllers. The keepers know who holds a lease, but behind relays that is only the relays.
+Writes stay down [until a controller returns](bugs/way-back-needed-an-operator.md) if the old site has none, or if the new site loses all its guards together with all its controllers. The keepers know who holds a lease, but behind relays that is only the relays.
 A `resume` hook that is slow also keeps waiting whatever requests it holds.

@@ -16,7 +16,7 @@ A role counts at the writer while it has a session, and for five minutes after. 
 
 A plain use of the library has no front. Nothing tells a web server from a job, and a job runs only at the writer. For the same reason a Django process counts only once a load balancer has probed it.
 
-If no controller at the writer answers, the switch goes ahead, since it needs only the writer's scribe.
+If no controller at the writer answers, the switch is refused. It [first went ahead](bugs/switch-went-to-a-site-with-no-application.md), since it needs only the writer's scribe.
 
 **Cost.** Whoever runs the application only at the writer must log in once through the standby's gateway before a switch.
 

@@ -258,6 +258,11 @@ inline term_steps() {
 
   :: MAY_CHANGE -> change_steps()
 
+  /* The scribe that has shared a seat may give it back, though the sharing is neither safe nor known. */
+  :: phase[t] == open && changes < CHANGES && seated[t] != ENTRY(t, 0) && !UNSHARED ->
+       s = (SHARED(NOW, SECOND_SEAT) -> NOW ^ BIT(MEMBER(NOW ^ NORTHS)) : NOW ^ BIT(WITNESS_OF(NOW ^ NEW_WITNESSES)));
+       change()
+
   /* A switch: the other member drains, and opens the next epoch with no promises. */
   :: phase[t] == open && safe[t] != NONE && t + 1 < TERMS && phase[t + 1] == electing && !backers[t + 1] ->
        phase[t] = yielded; k = STANDBY; t++; epoch[t] = epoch[t - 1] + 1; last[t] = last[t - 1];

@@ -208,12 +208,30 @@ async def start_cold(scene, how):
         with scene.faults.stopped("west", "witness") if how == "stopped" else scene.frozen(*others):
             await asyncio.sleep(5)
         await asyncio.sleep(15)
+        why = "have restarted since" if how == "stopped" else "has stood still since"
+        assert why in (await scene.status()).armed.obstacles[0]
     await scene.expect_still_armed()
 
 
 @pytest.mark.parametrize("how", ["stopped", "frozen"])
 def test_a_cold_start_fires_nothing(how):
     play(start_cold, how)
+
+
+async def freeze_the_witness(scene):
+    await scene.arm(after_s=10)
+    await asyncio.sleep(4)
+    with scene.faults.stopped("east"):
+        await asyncio.sleep(2)
+        with scene.frozen("witness-keeper-0"):
+            await asyncio.sleep(3)
+        await asyncio.sleep(9)
+        assert (scene.sentry.fired, (await scene.status()).armed.obstacles) == ({}, [])
+        assert (await scene.fired()).outcome == "done"
+
+
+def test_a_keeper_that_was_frozen_counts_from_its_waking():
+    play(freeze_the_witness)
 
 
 async def flap(scene):
@@ -685,7 +703,7 @@ async def take_effect_late(scene):
         await asyncio.sleep(2)
         with contextlib.ExitStack() as cut, mock.patch.object(Term, "make_safe", autospec=True) as make_safe:
             make_safe.side_effect = lambda *args: (cut.enter_context(cut_the_witness(scene)), MAKE_SAFE(*args))[1]
-            assert (await scene.operator.order(Failover("west"), 300)).outcome == "unknown"
+            assert (await scene.operator.order(Failover("west"), 300)).outcome != "done"
         await until(lambda: ("dns", "west") in log)
     scene.world.config.hooks.clear()
     assert log == [("dns", None), ("dns", "west")]

@@ -192,8 +192,12 @@ def test_after_a_failover_a_job_starts_only_once_the_old_one_has_ended(how, witn
 
 async def rehearse_with_no_runner_at_the_standby(world, clients, faults, operator):
     await Jobs(world, ["east"]).run_at("east")
-    rehearsal = await operator.order(Rehearse("west"))
-    assert (rehearsal.outcome, "run --site west" in rehearsal.reason) == ("needs_attention", True)
+    for accepts, outcome in [(False, "refused"), (True, "needs_attention")]:
+        rehearsal = await operator.order(Rehearse("west", accept_untried=accepts))
+        assert (rehearsal.outcome, "run --site west" in rehearsal.reason) == (outcome, True)
+    world.kill("east-web-0")
+    world.start("east-web-0")
+    await asyncio.sleep(10)
 
 
 def test_a_rehearsal_fails_if_no_job_would_take_over():

@@ -527,6 +527,33 @@ def test_a_script_passes_with_its_safeguard_and_fails_without(monkeypatch, remov
         play(script, layout)
 
 
+@pytest.mark.parametrize("moment", ["before it is safe", "as the guest catches up"])
+def test_two_sites_with_no_witness_go_on_if_the_guest_is_lost_as_it_shares_a_seat(moment):
+    async def script(world, clients, faults, operator):
+        await fill(world, operator, "north")
+        order = asyncio.create_task(operator.order(PlaceReplace("west", "north")))
+        await until(lambda: is_shared(world))
+        await asyncio.sleep(0 if moment == "before it is safe" else 0.25)
+        with faults.stopped("north"):
+            assert (await order).outcome == "aborted"
+            await asyncio.sleep(2)
+            await write(clients)
+            assert ((await status(world)).seats.witness or "", world.state().seats.witness) == ("", "")
+
+    play(script, replace(BARE, witness=False))
+
+
+def test_a_lost_guest_blocks_neither_a_switch_nor_an_arming():
+    async def script(world, clients, faults, operator):
+        await fill(world, operator, "north")
+        with faults.stopped("north"):
+            await asyncio.sleep(10)
+            await done(operator, Arm("west"))
+            await done(operator, Switch("west"))
+
+    play(script)
+
+
 def test_check_says_why_no_first_epoch_opens_while_the_file_lists_spares():
     """As in seed 7400274."""
 

@@ -153,6 +153,33 @@ def test_a_way_back_does_not_start_after_its_switch_has_ended():
     assert offences(stay_since_nobody_can_check_the_old_site) == []
 
 
+async def go_back_late(world, clients, faults, operator):
+    await lose_the_old_controller(Start, 30, world, clients, faults, operator)
+    assert (operator.commands[0].operation.outcome, operator.writer) == ("needs_attention", "east")
+    assert "switches back by itself" in operator.commands[0].operation.reason
+
+
+def test_a_switch_goes_back_when_a_controller_of_the_old_site_returns_late():
+    assert offences(go_back_late) == []
+
+
+async def lose_the_guards_with_the_controller(world, clients, faults, operator):
+    await asyncio.sleep(5)
+    order = asyncio.create_task(operator.order(Switch("west"), 100))
+    await until(lambda: operator.writer == "west")
+    world.kill("west-controller-0")
+    world.kill("west-web-0")
+    await asyncio.sleep(20)
+    world.start("west-controller-0")
+    switch = await order
+    world.start("west-web-0")
+    assert (switch.outcome, switch.writer) == ("aborted", "east"), switch.reason
+
+
+def test_a_switch_goes_back_when_a_controller_returns_to_a_new_site_with_no_guards():
+    assert offences(lose_the_guards_with_the_controller) == []
+
+
 async def stay(how, world, clients, faults, operator):
     """West's controller is lost just as west opens, and west is well."""
     await asyncio.sleep(5)

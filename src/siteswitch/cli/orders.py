@@ -41,7 +41,7 @@ _drain_timeout = click.option(
 _accept_untried = click.option(
     "--accept-untried",
     is_flag=True,
-    help="Go ahead although SITE lacks a kind of guard that the writer has, or has seen no login of a role it serves.",
+    help="Go ahead although SITE may lack one of the writer's jobs or kinds of guard, or a login of one of its roles.",
 )
 _expect_epoch = click.option("--expect-epoch", type=click.IntRange(0), metavar="N", help="Refuse in any other epoch.")
 
@@ -184,11 +184,14 @@ def failover(session: Session, **order: Any) -> None:
     "transactions are not lost. [default: 0]",
 )
 @click.option("--accept-unprotected", is_flag=True, help="Consent to leaving today's unprotected tables behind.")
+@_accept_untried
 @dry_run_option
 @why_option
 @with_session
 def arm(session: Session, **order: Any) -> None:
     """Decide now to fail over once, should the writer be lost."""
+    if not order["accept_untried"]:  # Release 0.7.0 does not know the field.
+        del order["accept_untried"]
     give(session, "arm", order)
 
 

@@ -180,6 +180,8 @@ def _terms(armed: Json) -> str:
 def _arming(status: Json) -> Iterator[tuple[str, str]]:
     if armed := status.get("armed"):
         yield "Armed failover", f"to {armed['to']} {_terms(armed)}, by {armed['who']}"
+        for obstacle in armed.get("obstacles", ()):
+            yield "IT CANNOT FIRE", obstacle
     elif disarmed := status.get("disarmed"):
         see = f" (see {disarmed['operation']} in `history`)" if disarmed["operation"] else ""
         yield "Armed failover", f"DISARMED, since {_DISARMED_SINCE[disarmed['cause']]}{see}"

@@ -7,6 +7,8 @@ from collections.abc import Awaitable, Callable, Collection, Sequence
 from functools import partial
 from typing import Any
 
+from msgspec.structs import replace
+
 from siteswitch.controller import hooks, inspect
 from siteswitch.controller.dispatch import perform
 from siteswitch.controller.duties import Duties
@@ -35,6 +37,7 @@ from siteswitch.protocol.messages.controllers import Changes, JobCheckIn, Start,
 from siteswitch.protocol.messages.readiness import AskWaysIn, CheckIn, Guards, Process
 from siteswitch.protocol.operations import AnyOrder, Operation
 from siteswitch.protocol.versions import Version
+from siteswitch.protocol.ways_in import WaysIn, missing_jobs
 from siteswitch.recovery.losses.release import Releaser
 from siteswitch.recovery.report.unchecked import Reports
 from siteswitch.runtime.faults import FAULTS
@@ -70,7 +73,7 @@ class Controller:
             self._survey.start()
             self._observer.start()
             self._colleagues.start()
-            Duties(site, self._colleagues, self._observer.jobs).start()
+            Duties(site, self._colleagues, self._observer).start()
             Trigger(site, self._name, self._colleagues, self._survey, self._launch).start()
             site.tasks.spawn(repeat("releasing stranded writes", self._release_if_leading, 2))
             site.tasks.spawn(repeat("verifying the stores", self._verify_if_leading, 0.3))
@@ -99,8 +102,8 @@ class Controller:
                 return await self._observer.jobs.check_in(call)
             case Guards():
                 return await self._guards(call)
-            case AskWaysIn(answered):
-                return self._roll.ways_in(answered=answered)
+            case AskWaysIn():
+                return await self._ways_in(call)
             case Start(id_, order, who, only_copy, part_of):
                 return await self._start_here(id_, order, who, only_copy, part_of)
             case Watch(id_, revision, wait_s):
@@ -114,6 +117,9 @@ class Controller:
     # Starting and following.
 
     async def start(self, id_: str, order: AnyOrder, who: str, *, only_copy: bool) -> Operation:
+        if why := arming.too_new(self._site, order):  # It gets no record, which the earlier release could not read.
+            (run := self._new_run(id_, order, who)).end(Ended("refused", why, "Run `upgrade --finish` first."))
+            return run.operation
         home, only_copy = await self._home_of(order), only_copy or order.dry_run
         if home == self.site or id_ in self._runs:
             return await self._start_here(id_, order, who, only_copy)
@@ -282,6 +288,8 @@ class Controller:
                     latest = await self.watch(status.operation.id, 0, 0)
                     status.operation = latest if latest and latest.outcome is None else None
         status.armed, status.disarmed = await arming.standing(self._site)
+        if status.armed:
+            status.armed.obstacles = await arming.obstacles(self._site, status)
         if not (self._is_confirmed_writer() or await self._colleagues.has_peers_records()):
             status.open_findings = status.conflicts = None
         with contextlib.suppress(Unreachable):
@@ -408,6 +416,27 @@ class Controller:
         guards, vanished = await self._roll.guards(
             roll_call=call.roll_call, patience_s=call.patience_s, check=call.check
         )
+        if call.uptime_s is not None:
+            starting = readiness.unchecked(f"{self.site} guards", f"{self._name} has only just started")
+            return [] if self._roll.has_heard_all(call.uptime_s) else [starting], guards + self._roll.silent_older()
         problems = [*readiness.of_guards(self.site, guards, vanished), *self._survey.of_processes(guards)]
-        problems += readiness.of_machines(guards)
+        problems += [*readiness.of_machines(guards), *self._missing_jobs()]
         return problems, guards if call.listed else []
+
+    def _missing_jobs(self) -> list[Problem]:
+        """They are only warnings here, since an operator may accept them for a move."""
+        jobs, peer, state = self._observer.jobs, self._site.peer_name, self._site.journal.state_if_known()
+        if not (state and self.site in state.sites and self._roll.has_heard_all()):
+            return []
+        missing = missing_jobs(self.site, jobs.programs(self.site), peer, jobs.programs(peer))
+        return [replace(problem, severity="warning") for problem in missing]
+
+    async def _ways_in(self, call: AskWaysIn) -> WaysIn:
+        jobs = self._observer.jobs
+        programs = jobs.programs(self.site)
+        if call.roll_call:
+            _, answered = await asyncio.gather(
+                self._roll.guards(roll_call=True, patience_s=0), jobs.roll_call(self.site)
+            )
+            programs = answered if call.answered else programs | answered
+        return replace(self._roll.ways_in(answered=call.answered), jobs=programs)

@@ -33,6 +33,12 @@ async def perform(run: Run, observer: Observer, repairing: asyncio.Lock) -> Ende
         if not accepted and (lost := await lost_journal(run.site)):
             return Ended("refused", lost.problem, lost.fix)
         named = (getattr(order, field, None) for field in ("to", "site", "give_up_on"))
+        if run.site.journal.members.listed.has_spares and not run.site.journal.state_if_known():
+            await run.site.journal.survey()
+            if not (accepted or run.operation.begun or run.site.journal.state_if_known()):
+                return Ended(
+                    "refused", "No keeper answers with an epoch, so nothing says who has a seat.", "See `check`."
+                )
         if stranger := next((name for name in named if name and name not in run.site.config.sites), None):
             outcome: operations.Outcome = "unknown" if run.operation.begun else "refused"
             return Ended(outcome, f"{stranger} has no seat.", "See `status`. `place replace` gives a site one.")

@@ -1,7 +1,7 @@
 """What an operation owes the application, though no controller is running it.
 
-A move that has ended here may owe hooks. A switch or a rehearsal at the other site may owe a release or a stop, should
-that site's controllers be lost. Its record is then left as it is: only the other site knows how it ended.
+A move that has ended here may owe hooks, or a way back. A switch or a rehearsal at the other site may owe a release or
+a stop, should that site's controllers be lost. Its record is then left as it is: only that site knows how it ended.
 """
 
 import contextlib
@@ -11,12 +11,14 @@ from functools import partial
 from itertools import takewhile
 
 from siteswitch.controller import hooks
+from siteswitch.operations import trial, way_back
 from siteswitch.operations.armed_failover import run_before_hooks
 from siteswitch.operations.colleagues import Colleagues
-from siteswitch.operations.jobs import Jobs, under_way
+from siteswitch.operations.jobs import under_way
 from siteswitch.operations.moves import await_scribe
 from siteswitch.operations.run import Ended, Run, notable, site_running
-from siteswitch.protocol.moves import way_back_of
+from siteswitch.operations.status.gathering import Observer
+from siteswitch.protocol.moves import SETTLING_S, way_back_of
 from siteswitch.protocol.operations import STOP_JOBS, Failover, Operation, Rehearse, Switch
 from siteswitch.runtime import clock
 from siteswitch.site import Site
@@ -26,8 +28,10 @@ _ORDERS_READ = 20
 
 
 class Duties:
-    def __init__(self, site: Site, colleagues: Colleagues, jobs: Jobs) -> None:
-        self._site, self._colleagues, self._jobs = site, colleagues, jobs
+    def __init__(self, site: Site, colleagues: Colleagues, observer: Observer) -> None:
+        self._site, self._colleagues, self._jobs, self._survey = site, colleagues, observer.jobs, observer.survey
+        self._owes_no_return = ""
+        """The last move that was found to need no way back."""
         self._release_at: dict[str, float] = {}
         """For each operation whose requests have been released, when to do so again."""
 
@@ -36,6 +40,30 @@ class Duties:
         self._site.tasks.spawn(repeat("releasing held requests", self._release_requests, 1))
         self._site.tasks.spawn(repeat("keeping jobs stopped", self._keep_jobs_stopped, _AGAIN_S))
         self._site.tasks.spawn(repeat("running hooks that are owed", self._run_owed_hooks, 1))
+        self._site.tasks.spawn(repeat("going back late", self._go_back_if_owed, 1))
+
+    async def _go_back_if_owed(self) -> None:
+        """The debt ends as soon as this site takes writes, or they have moved."""
+        site, state = self._site, self._site.journal.state_if_known()
+        if not (state and state.writer == site.name and self._colleagues.leads()):
+            return
+        if state.operation in ("", self._owes_no_return):
+            return
+        switch = await site.stores.casebook.operation(state.operation)
+        if switch and not switch.outcome:
+            return
+        if not (switch and switch.returns_left):
+            self._owes_no_return = state.operation
+            return
+        run, jobs = Run(site, switch, self._colleagues), self._jobs.at(site.name)
+        with contextlib.suppress(Ended):
+            if await trial.after_switch(site, self._survey, switch.id, SETTLING_S, patient=True) or (
+                jobs and not any(job.running for job in jobs)
+            ):
+                await way_back.order_late(run)
+            else:
+                switch.returns_left = None
+                await run.save()
 
     async def _run_owed_hooks(self) -> None:
         """A later move of the writer has hooks of its own, and ends the debt."""

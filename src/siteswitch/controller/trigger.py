@@ -5,7 +5,7 @@ import math
 import time
 from collections.abc import Callable
 
-from siteswitch.operations.arming import hears, hears_a_writer, is_held_back, other_release
+from siteswitch.operations.arming import can_tell, hears, hears_a_writer, is_held_back, other_release
 from siteswitch.operations.colleagues import Colleagues
 from siteswitch.operations.run import Run, notable
 from siteswitch.operations.status.survey import Survey
@@ -66,7 +66,7 @@ class Trigger:
             return
         if self._evidence_s() < arming.after_s:
             await self._journal.survey()
-        if self._evidence_s() < arming.after_s or await is_held_back(site, arming):
+        if self._evidence_s() < arming.after_s or not can_tell(site) or await is_held_back(site, arming):
             return
         if any(isinstance(other.order, Failover) and not other.outcome for other in await notable(site)):
             return  # An operator is at work, or another controller has fired it.

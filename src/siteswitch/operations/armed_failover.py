@@ -10,12 +10,14 @@ import math
 from collections.abc import Awaitable, Callable, Coroutine
 from functools import partial
 
+from siteswitch.operations import evidence
 from siteswitch.operations.arming import is_held_back, other_release
 from siteswitch.operations.moves import OPEN_S, await_scribe, follow
 from siteswitch.operations.run import Ended, Run
 from siteswitch.operations.status.survey import Survey
 from siteswitch.protocol import operations, readiness
 from siteswitch.protocol.arming import Arming, obstacle
+from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.messages.moves import Gate, Inquire, Progress, Seize
 from siteswitch.protocol.steps.armed import Seen, Step
 from siteswitch.runtime import clock
@@ -75,7 +77,7 @@ class Firing:
         if tables := sorted(set(self._survey.unprotected_tables()).difference(arming.leaves_behind)):
             return self._declined(f"it would leave behind all that was written to {', '.join(tables)}")
         deadline = clock.now() + _READY_S
-        while problems := (await self._survey.verdict(site.name)).problems:
+        while problems := await self._unfitness():
             if clock.now() > deadline:
                 return self._declined(f"{site.name} is not ready. {readiness.summary(problems)}")
             await asyncio.sleep(_AGAIN_S)
@@ -83,6 +85,14 @@ class Firing:
         run.operation.owes_before = self._is_hooked or None
         await run.save()
         return None
+
+    async def _unfitness(self) -> list[Problem]:
+        """Nothing here asks the lost site, as a switch's comparison of the tables would."""
+        site = self._site
+        unmet, verdict = await asyncio.gather(
+            evidence.unmet_by_arming(site, self._arming), self._survey.verdict(site.name)
+        )
+        return [*verdict.problems, *unmet]
 
     async def _hand_over(self) -> None:
         run = self._run

@@ -9,14 +9,18 @@ import asyncio
 import contextlib
 from functools import partial
 
+from msgspec import UNSET
+
 from siteswitch.network.calls import Unreachable
+from siteswitch.operations import evidence, trial
 from siteswitch.operations.run import Ended, Run, counted
 from siteswitch.operations.status.gathering import Observer
 from siteswitch.operations.status.survey import Survey
-from siteswitch.protocol import operations, readiness
+from siteswitch.protocol import needs, operations, readiness
 from siteswitch.protocol.arming import Arming, Cause, obstacle
-from siteswitch.protocol.cases import Armed, Disarmed
+from siteswitch.protocol.cases import Armed, Disarmed, Status
 from siteswitch.protocol.messages.scribes import SetArming
+from siteswitch.protocol.ways_in import WaysIn
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import persist
 from siteswitch.runtime.tasks import together
@@ -26,6 +30,7 @@ from siteswitch.site.introspection import VERSION
 _DISARMED = "disarmed"
 _RECORD = "record it in the journal"
 _ORDERS_READ = 200
+_UNCOUNTED_S = 0.001
 _RECORDING_S, _LOOKING_S, _LATELY_S = 3.0, 0.5, 1.0
 
 
@@ -40,6 +45,7 @@ async def arm(run: Run, order: operations.Arm, observer: Observer) -> Ended:
     if why := obstacle(state, order.to):
         return Ended("refused", f"A failover to {order.to} cannot be armed: {why}.")
     await _expect_fit(site, order, observer.survey)
+    evidence.record(operation, await _writers_needs(site, order))
     tables = tuple(observer.survey.unprotected_tables())
     arming = Arming(operation.id, order.to, order.after_s, order.lose_at_most, tables, operation.who, VERSION)
     happened = f"It fails over to {order.to} once {state.writer} has made nothing safe for {order.after_s:g} s, "
@@ -60,8 +66,26 @@ async def arm(run: Run, order: operations.Arm, observer: Observer) -> Ended:
     return Ended("done", f"Armed. {happened}")
 
 
+def too_new(site: Site, order: operations.AnyOrder) -> str:
+    state = site.journal.state_if_known()
+    is_new = isinstance(order, operations.Arm) and order.accept_untried is not UNSET
+    return "`arm --accept-untried` needs level 2." if is_new and not (state and state.level >= 2) else ""
+
+
+async def _writers_needs(site: Site, order: operations.Arm) -> WaysIn:
+    """They are recorded now, since the writer cannot be asked when the failover fires."""
+    own, theirs = await evidence.of_both(site, "arm")
+    if order.accept_untried:  # What the standby has now must still be there.
+        return needs.recorded(own or WaysIn(), theirs or WaysIn())
+    if problems := trial.unmet("arm", site, own, theirs):
+        raise Ended("refused", f"{site.name} is not ready. {readiness.summary(problems)}", problems[0].fix)
+    assert own
+    assert theirs
+    return needs.recorded(own, theirs)
+
+
 async def _expect_fit(site: Site, order: operations.Arm, survey: Survey) -> None:
-    if problems := (await survey.verdict(site.name)).problems:
+    if problems := (await survey.try_site(site.name)).problems:
         raise Ended("refused", f"{site.name} is not ready. {readiness.summary(problems)}", problems[0].fix)
     if release := other_release(survey, VERSION):
         raise Ended("refused", f"Some nodes run release {release}, and others {VERSION}.", "Finish the upgrade first.")
@@ -143,6 +167,44 @@ async def _record_disarming(run: Run) -> None:
 
 async def is_held_back(site: Site, arming: Arming) -> bool:
     return arming.operation in (await site.stores.rows[0].bookmarks()).get(_DISARMED, "").split("\n")
+
+
+def can_tell(site: Site) -> bool:
+    """Whether some keeper outside the writer has run ever since it last heard a scribe. The election needs one."""
+    journal = site.journal
+    others = (name for place, names in journal.places.items() if place != journal.state.writer for name in names)
+    return any(name in journal.tips and journal.tips[name].attentive for name in others)
+
+
+async def obstacles(site: Site, status: Status) -> list[str]:
+    """Why the armed failover would not move the writes if the writer were lost now, as far as this site can see."""
+    journal, state = site.journal, site.journal.state
+    if not (arming := state.arming).is_armed:
+        return []
+    found = [f"It would decline, since {why}."] if (why := obstacle(state, arming.to)) else []
+    for place in (place for place in journal.places if place != state.writer):
+        if not hears(site, place):
+            found.append(f"The keepers of {place} do not answer {site.name}.")
+        elif not hears_a_writer(site) and not _counts(site, place):
+            found.append(f"The keepers of {place} have restarted since they last heard from {state.writer}.")
+    if not found and not can_tell(site):
+        found.append(f"Every keeper has stood still since it last heard from {state.writer}.")
+    if not (standby := status.sites[arming.to]).ready:
+        found.append(f"{arming.to} is not ready. {' '.join(standby.problems[:1])}".strip())
+    if tables := sorted(set(status.unprotected_tables).difference(arming.leaves_behind)):
+        found.append(f"It would leave behind all that was written to {', '.join(tables)}.")
+    if not found:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_LOOKING_S):
+                found += readiness.sentences(await evidence.unmet_by_arming(site, arming, "last word"))
+    return found
+
+
+def _counts(site: Site, place: str) -> bool:
+    """Whether most of its keepers are counting the writer's silence."""
+    keepers = site.journal.places[place]
+    tips = filter(None, map(site.journal.tips.get, keepers))
+    return 2 * sum(tip.attentive or tip.stuck_s > _UNCOUNTED_S for tip in tips) > len(keepers)
 
 
 async def standing(site: Site) -> tuple[Armed | None, Disarmed | None]:

@@ -21,14 +21,14 @@ _HELD_S, _BRIEF_S = 1.0, 0.1
 _SILENT_S = 10.0
 _ALL_HEARD_S = 4.0
 """By then every runner has checked in with a controller that has just started."""
-_ASK_S, _AGAIN_S = 1.5, 0.3
+_ASK_S, _AGAIN_S, _ROLL_CALL_S = 1.5, 0.3, 1.5
 
 
 class Jobs:
     def __init__(self) -> None:
         self._heard: dict[tuple[str, str], tuple[float, JobCheckIn]] = {}
         self._stops, self._watches = Counter[str](), Counter[str]()
-        """By site, how many switches want its jobs stopped, and how many wait for them to start."""
+        """By site, how many switches want its jobs stopped, and how many wait for news of them."""
         self._ordered, self._answered = Signal(), Signal()
         self._all_heard_at = clock.now() + _ALL_HEARD_S
 
@@ -47,6 +47,17 @@ class Jobs:
 
     def programs(self, site: str) -> frozenset[str]:
         return frozenset(job.program for job in self.at(site))
+
+    async def roll_call(self, site: str) -> frozenset[str]:
+        """The programs whose runners check in from now on."""
+        called_at = clock.now()
+
+        def answered() -> frozenset[str]:
+            return frozenset(job.program for job in self.at(site) if self._heard[site, job.name][0] > called_at)
+
+        with self._counted(self._watches, site):
+            await self._answered.until(lambda: answered() == self.programs(site), _ROLL_CALL_S)
+        return answered()
 
     def have_stopped(self, site: str) -> bool:
         return clock.now() >= self._all_heard_at and all(job.stopping and not job.running for job in self.at(site))

@@ -12,6 +12,7 @@ from siteswitch.protocol import operations
 from siteswitch.protocol.journal import State
 from siteswitch.protocol.messages.moves import Practise
 from siteswitch.protocol.moves import MAX_PAUSE_S
+from siteswitch.protocol.ways_in import missing_jobs
 from siteswitch.runtime import clock
 
 _NAMED = 3
@@ -42,9 +43,9 @@ async def rehearse(run: Run, order: operations.Rehearse, observer: Observer, fir
     if unlike:
         happened = f"Of {counted(compared, 'key')}, {len(unlike):,} would read otherwise at {site.name}"
         return Ended("needs_attention", f"{happened}: {'; '.join(unlike[:_NAMED])}.", "Run `audit`, then `reconcile`.")
-    if observer.jobs.at(state.writer) and not observer.jobs.at(site.name):
-        happened = f"{state.writer} has jobs, and none would take over at {site.name}."
-        return Ended("needs_attention", happened, f"Start each there with `run --site {site.name}`.")
+    jobs = observer.jobs
+    for missing in missing_jobs(site.name, jobs.programs(site.name), state.writer, jobs.programs(state.writer)):
+        return Ended("needs_attention", missing.problem, missing.fix)
     if pause_s > (allowed_s := min(order.max_pause_s, MAX_PAUSE_S)):
         happened = f"With its hooks a switch would pause for {pause_s:.2f} s, more than the {allowed_s:g} s allowed."
         return Ended("needs_attention", happened, "Move the slow work to a `before` or an `after` hook.")

@@ -177,7 +177,7 @@ class _Switching:
         patience_s = trial_s(used_s, self._allowed_s - self._paused_s)
         self._run.step(operations.TRY)
         unwritten, unstarted = await asyncio.gather(
-            trial.after_switch(site, self._observer.survey, self._operation.id, patience_s),
+            trial.after_switch(site, self._observer.survey, self._operation.id, patience_s, patient=self._run.resumed),
             self._jobs.await_start(site.name, trial_s(used_s, MAX_PAUSE_S)),
         )
         if not (unwritten or (unstarted and self.observe().moved_here)):

@@ -8,20 +8,21 @@ import contextlib
 import logging
 from collections import Counter
 from collections.abc import Awaitable
+from functools import partial
 
 from msgspec.structs import replace
 
 from siteswitch.auditor.probes import LONGEST_S
 from siteswitch.network.calls import Unreachable
+from siteswitch.operations import evidence
 from siteswitch.operations.moves import OPEN_S
 from siteswitch.operations.run import Ended, Run
 from siteswitch.operations.status.survey import Check, Survey
 from siteswitch.operations.way_back import stuck
-from siteswitch.protocol import operations, readiness, ways_in
+from siteswitch.protocol import needs, operations, readiness
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.journal import State
 from siteswitch.protocol.messages.moves import Inquire
-from siteswitch.protocol.messages.readiness import AskWaysIn
 from siteswitch.protocol.moves import FIRST_WRITE_S, SETTLING_S
 from siteswitch.protocol.operations import TRY
 from siteswitch.protocol.readiness import Verdict
@@ -35,7 +36,6 @@ from siteswitch.stores.cell import Cell
 
 log = logging.getLogger(__name__)
 _AGAIN_S = 0.25
-_ASK_S = 2.0
 _WANDERING_S = 30.0
 """Among many machines, some are slow at any moment. So a check goes on for so long while nothing fails twice."""
 
@@ -47,19 +47,25 @@ async def before_switch(run: Run, order: operations.Switch | operations.Rehearse
         why = f"{site.name} has not rejoined since the last failover."
         raise Ended("refused", why, f"Run `rejoin --site {site.name}` first.")
     writer = site.tasks.spawn(site.network.call(state.scribe, Inquire(""), 2.0))
-    writers = site.tasks.spawn(_writers_ways_in(run, order))
-    check = Check(f"{run.operation.id} {began}")
+    check, theirs = Check(f"{run.operation.id} {began}"), None
+
+    async def ask_the_writer() -> None:
+        nonlocal theirs
+        if theirs is None and not order.accept_untried:
+            theirs = await evidence.ways_in_at(site, state.writer, needs.NEEDS["switch"].writer, of_writer=True)
 
     async def try_site() -> Verdict:
-        verdict = await survey.try_site(site.name, check)
+        verdict, _ = await asyncio.gather(survey.try_site(site.name, check), ask_the_writer())
         slowest = dict(Counter(check.took_s).most_common(3))
         log.info("tried %s; slowest so far: %s. %s", site.name, slowest, readiness.summary(verdict.problems))
-        if not verdict.ready or (theirs := await writers) == WaysIn():
+        if (
+            not verdict.ready
+            or order.accept_untried
+            or (theirs and not (theirs.fronts or theirs.in_use or theirs.jobs))
+        ):
             return verdict
-        own = await site.network.call(run.operation.controller, AskWaysIn(answered=True), _ASK_S)
-        untried = ways_in.untried(site.name, own, state.writer, theirs)
-        problems = [replace(found, fix=f"{found.fix} To go without, add --accept-untried.") for found in untried]
-        return readiness.verdict([*problems, *verdict.warnings], writer=False)
+        own = await evidence.ways_in_at(site, site.name, needs.NEEDS["switch"].standby, of_writer=False)
+        return readiness.verdict([*unmet("switch", site, own, theirs), *verdict.warnings], writer=False)
 
     trying = site.tasks.spawn(try_site())
     try:
@@ -81,17 +87,22 @@ async def before_switch(run: Run, order: operations.Switch | operations.Rehearse
     return f" Also note: {readiness.summary(verdict.warnings)}" if verdict.warnings else ""
 
 
-async def _writers_ways_in(run: Run, order: operations.Switch | operations.Rehearse) -> WaysIn:
-    """A switch needs only the writer's scribe, so it goes ahead if no controller there can say."""
-    with contextlib.suppress(Unreachable):
-        if not order.accept_untried:
-            return await run.colleagues.call_peer(AskWaysIn(), _ASK_S)
-    return WaysIn()
+def unmet(purpose: needs.Purpose, site: Site, own: WaysIn | None, theirs: WaysIn | None) -> list[Problem]:
+    found = needs.unmet(purpose, site.name, own, site.peer_name, theirs)
+    return [replace(problem, fix=f"{problem.fix} To go without, add --accept-untried.") for problem in found]
 
 
-async def after_switch(site: Site, survey: Survey, switch: str, patience_s: float) -> str:
-    """Why the site that this switch has made the writer, which may be the other one, takes no writes."""
+async def after_switch(site: Site, survey: Survey, switch: str, patience_s: float, *, patient: bool = False) -> str:
+    """Why the site that this switch has made the writer, which may be the other one, takes no writes.
+
+    If `patient`, no good news is taken from a controller that has only just started, and cannot miss a guard yet.
+    """
     problems = await _first_writes(site, survey, switch, patience_s, ask_guards=True)
+    if patient and not problems:
+        ask = partial(evidence.ways_in_at, site, site.name, "last word", of_writer=True)
+        if (ways := await ask(patient=False)) and ways.is_partial and not ways.has_guards:
+            await ask()
+            problems = await _first_writes(site, survey, switch, SETTLING_S, ask_guards=True)
     return failure(site.journal.state.writer, problems) if problems else ""
 
 
@@ -126,7 +137,11 @@ async def before_failover(run: Run) -> None:
 
 async def warning(run: Run, survey: Survey) -> str:
     """For a failover's dry run. That the old site is gone, or has yet to rejoin, is no news."""
-    problems = (await survey.verdict(run.site.name)).problems
+    site = run.site
+    verdict, (own, theirs) = await asyncio.gather(survey.verdict(site.name), evidence.of_both(site, "failover"))
+    problems = verdict.problems
+    if site.journal.state.writer != site.name:
+        problems = [*problems, *needs.unmet("failover", site.name, own, site.peer_name, theirs)]
     return f" Warning: {run.site.name} is not ready. {readiness.summary(problems)}" if problems else ""
 
 

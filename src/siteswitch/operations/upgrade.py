@@ -1,11 +1,14 @@
 """`upgrade --finish`. `protocol/levels.py` has the rules."""
 
+from siteswitch.operations.evidence import guards_at
 from siteswitch.operations.jobs import Jobs
 from siteswitch.operations.places import nodes_of, running, some_of
 from siteswitch.operations.run import Ended, Run
 from siteswitch.protocol import operations
 from siteswitch.protocol.levels import LEVEL
+from siteswitch.protocol.messages.readiness import ALL_HEARD_S
 from siteswitch.protocol.messages.seats import RaiseLevel
+from siteswitch.runtime.tasks import together
 
 _SHOWN_S = 5.0
 
@@ -13,7 +16,12 @@ _SHOWN_S = 5.0
 async def finish(run: Run, order: operations.Upgrade, jobs: Jobs) -> Ended:
     site = run.site
     run.step(operations.CHECK)
-    state, processes = await run.state(), await running(site, with_guest=True)
+    sites = [
+        name for name in (*site.config.sites, site.journal.members.seating.guest) if name in site.config.whole.sites
+    ]
+    guards = dict(zip(sites, await together(guards_at(site, name, ALL_HEARD_S) for name in sites), strict=True))
+    state, nodes = await run.state(), await running(site, with_guest=True)
+    processes = list({one.name: one for some in (nodes, *guards.values()) for one in some or ()}.values())
     newest = max([LEVEL, *(process.level for process in processes)])
     if state.level >= newest:
         return Ended("done", f"The journal is at level {state.level}, and no process is newer.")
@@ -25,6 +33,8 @@ async def finish(run: Run, order: operations.Upgrade, jobs: Jobs) -> Ended:
     # It would be shut out when it came back, and the operator may be counting on it.
     if silent := sorted(set(nodes_of(site, with_guest=True)).difference(process.name for process in processes)):
         return Ended("refused", f"It is not known which release {some_of(silent)} would run.", "Start them first.")
+    if unknown := [name for name in sites if guards[name] is None]:
+        return Ended("refused", f"It is not known which guards run at {some_of(unknown)}.", "See `check`.")
     if order.dry_run:
         return Ended("done", f"The level would go from {state.level} to {newest}. No rollback is possible after that.")
     run.step("raise the level")

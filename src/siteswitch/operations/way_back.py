@@ -12,11 +12,13 @@ from siteswitch.protocol.messages import Call, Reply
 from siteswitch.protocol.messages.controllers import Start, Watch
 from siteswitch.protocol.messages.moves import Inquire
 from siteswitch.protocol.moves import way_back_of, way_back_s
-from siteswitch.protocol.operations import RETURN, Switch
+from siteswitch.protocol.operations import RETURN, Operation, Switch
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import persist
 
 _ASK_S = 1.5
+_RETURNS = 5
+"""A site whose controller has just returned may not be ready at the first try."""
 _RESTART_S = 15.0
 """For a controller of the old site to come back. Only one can tell whether the application still runs there."""
 
@@ -34,6 +36,7 @@ async def go_back(run: Run, used_s: float, *, start: bool) -> Ended:
         reason = await persist(lambda: _through_a_controller(run, id_, order), _RESTART_S)
     except FAULTS:
         reason = await _await_its_scribe(run, id_)
+        operation.returns_left = _RETURNS if start and not reason else None
     with contextlib.suppress(*FAULTS):
         await site.journal.survey()
     if site.journal.state.operation == id_:
@@ -41,7 +44,21 @@ async def go_back(run: Run, used_s: float, *, start: bool) -> Ended:
         return Ended("aborted", happened, "Mend that, then run the same command again.")
     if site.journal.state.operation != operation.id:
         return Ended("unknown", f"{failure} A later move has overtaken the switch.", "See `history`.")
+    if operation.returns_left:
+        return stuck(run, f"{failure} No controller at {old} answers. It switches back by itself when one does.")
     return stuck(run, f"{failure} Switching back failed{f': {reason}' if reason else '.'}")
+
+
+async def order_late(run: Run) -> None:
+    """For a switch that has ended with its writes failing. Its hooks have run, so this is a switch with its own."""
+    operation, left = run.operation, run.operation.returns_left or 0
+    id_, why = f"{way_back_of(operation.id)}-{_RETURNS - left + 1}", f"The way back from switch {operation.id}."
+    order = Switch(_old_site(run), expect_epoch=run.site.journal.state.epoch, accept_untried=True, why=why)
+    back: Operation | None = await run.colleagues.call_peer(Start(id_, order, operation.who), 7.0)
+    while back and back.outcome is None:
+        back = await run.colleagues.call_peer(Watch(id_, back.revision, 1.0), 3.0)
+    operation.returns_left = left - 1 or None
+    await run.save()
 
 
 def stuck(run: Run, happened: str) -> Ended:

@@ -147,6 +147,8 @@ class Armed(Struct):
     leaves_behind: tuple[str, ...]
     who: str
     operation: str
+    obstacles: list[str] = []
+    """Why it would not fire, or would decline, if the writer were lost now. Each is a sentence."""
 
 
 class Disarmed(Struct):

@@ -58,6 +58,8 @@ class Arm(Order, frozen=True):
     lose_at_most: int = 0
     """Writes that may have been acknowledged."""
     accept_unprotected: bool = False
+    accept_untried: bool | UnsetType = UNSET
+    """Release 0.7.0 cannot read an order that has it."""
 
 
 class Disarm(Order, frozen=True):
@@ -248,6 +250,8 @@ class Operation(Struct):
     """For a move, the operation after which and the epoch in which it was checked."""
     held_s = _Note("held", float)
     """For a switch, how long it had held some writes back before its pause began."""
+    returns_left = _Note("returns", int)
+    """For a switch that had to go back and found no controller to do it, how often that may still be ordered."""
     trial_failure = _Note("failure", str)
     report = _Note("report", str)
     """Its own id, once it has a report."""
@@ -269,6 +273,8 @@ class Operation(Struct):
     """The ids of the switches that a switch waits for, as a JSON array."""
     armed_by = _Note("armed by", str)
     """For a failover that no operator has ordered, the `arm` that has."""
+    needs = _Note("needs", str)
+    """For an `arm`, the ways in that the standby must have when it fires, as JSON."""
     owes_before = _Note("owes before", bool)
     """For an armed failover, that its `before` hooks have yet to end. Its first write waits for them."""
     repairs_at_once = _Note("repair", bool)

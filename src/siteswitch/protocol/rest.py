@@ -26,7 +26,7 @@ _UNHELD, _UNVERIFIED = 6, 40
 """In versions, of which heartbeats take ten a second."""
 _ROUTINE = (
     *(Ping, Troubles, WhatIsLeft, CountListers, Renew, Lead, Marks),
-    *(CheckIn, JobCheckIn, Changes, AskWaysIn, DescribeTables),
+    *(CheckIn, JobCheckIn, Changes, DescribeTables),
 )
 
 
@@ -35,7 +35,7 @@ def is_routine(call: Call[Any]) -> bool:
     match call:
         case Probe(_, depth):
             return depth == "routine"
-        case Guards(roll_call):
+        case Guards(roll_call) | AskWaysIn(_, roll_call):
             return not roll_call
         case Intend(intents):
             return not intents

@@ -65,6 +65,8 @@ def seating(state: State | None, listed: Listed) -> Seating:
     seats = state.seats
     sites = seats.sites or tuple(sorted(state.sites))
     witness = seats.witness or next((name for name in quorum.names(state.voters) if name not in sites), "")
+    if seats.guest and witness == seats.guest.name:  # It votes only while it shares a seat.
+        witness = ""
     if witness not in listed.witnesses and not (seats.guest or seats.retired):
         witness = listed.witnesses[0] if len(listed.witnesses) == 1 else ""
     shared = next((voter[0] for voter in state.voters if not isinstance(voter, str)), "")

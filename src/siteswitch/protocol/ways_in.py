@@ -19,6 +19,11 @@ class WaysIn(Struct, frozen=True):
     """The roles that have a session through a gateway, or have just had one."""
     proven: frozenset[str] = frozenset()
     """Those that have lately logged in through one. The harness has no password of theirs to try."""
+    jobs: frozenset[str] = frozenset()
+    """The programs that have a `run` there."""
+    has_guards: bool = False
+    is_partial: bool = False
+    """The controller that says so has only just started."""
 
 
 def joined(ways: Iterable[WaysIn]) -> WaysIn:
@@ -28,10 +33,20 @@ def joined(ways: Iterable[WaysIn]) -> WaysIn:
     return whole
 
 
-def untried(site: str, own: WaysIn, writer: str, theirs: WaysIn) -> Iterator[Problem]:
+def unserved(site: str, own: WaysIn, writer: str, theirs: WaysIn) -> Iterator[Problem]:
     for front in sorted(theirs.fronts - own.fronts):
         fix = "Start it, and have the load balancer probe it."
         yield Problem(f"{site} guards", f"No {front} is running, though {writer} has one.", fix, "blocker")
+    yield from missing_jobs(site, own.jobs, writer, theirs.jobs)
+
+
+def missing_jobs(site: str, own: frozenset[str], writer: str, theirs: frozenset[str]) -> Iterator[Problem]:
+    for program in sorted(theirs - own):
+        why = f"{writer} runs the job {program}, and none would take over at {site}."
+        yield Problem(f"{site} jobs", why, f"Start it there with `run --site {site}`.", "blocker")
+
+
+def unproven(site: str, own: WaysIn, writer: str, theirs: WaysIn) -> Iterator[Problem]:
     for role in sorted(theirs.in_use - own.proven):
         why = f"The role {role} uses {writer}'s gateway, and has not logged in through {site}'s in the last hour."
         yield Problem(f"{site} guards", why, "Log in there once as the application would, as with psql.", "blocker")

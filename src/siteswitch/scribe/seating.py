@@ -1,5 +1,7 @@
 """The scribe's part in a change of places. `protocol/seats.py` has the rules. No epoch opens, so no write waits."""
 
+import asyncio
+import contextlib
 import logging
 import math
 from collections.abc import Callable
@@ -8,6 +10,7 @@ from msgspec.structs import replace
 
 from siteswitch.protocol import quorum, seats
 from siteswitch.protocol.journal import State
+from siteswitch.protocol.leases import LEASE_S
 from siteswitch.protocol.messages.seats import Invite, Retire, Trade
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
@@ -17,6 +20,8 @@ from siteswitch.site import Site
 log = logging.getLogger(__name__)
 CATCH_UP_S = 10.0
 """A shared seat makes the deployment less tolerant of faults, so it is given back after this long."""
+_SHARING_S = LEASE_S + 2
+"""A reader that is frozen holds the change up for its lease."""
 _WAIT_S = 2.0
 _LOOK_S = 0.05
 
@@ -66,16 +71,27 @@ class Usher:
         await self._await_known(term.state.opened)
         if not may_go_on():
             return
-        await self._change(lambda state, at: seats.shared(state, old, at))
+        if not await self._share(old):
+            await self._change(seats.given_back)
+            return
         # Until now, a guard may have forwarded a large put to the old standby alone.
         known_at, deadline = term.last.version, clock.now() + CATCH_UP_S
-        while may_go_on() and clock.now() < deadline:
+        while may_go_on() and clock.now() < deadline and not term.stalled:
             if self._is_ready(new, known_at):
                 log.info("%s takes the seat of %s", new, old)
                 await self._change(lambda state, at: seats.handed_over(state, self._now, at))
                 return
             await term.changed.until(lambda: self._is_ready(new, known_at), _LOOK_S)
         await self._change(seats.given_back)
+
+    async def _share(self, old: str) -> bool:
+        """With no witness nothing is safe while the guest is lost, so this is not waited for. It may be taken back at
+        once, since each quorum of the shared seats is one of the old seats too, and nothing has been handed over."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_SHARING_S):
+                await self._change(lambda state, at: seats.shared(state, old, at))
+                return True
+        return False
 
     def _is_ready(self, new: str, known_at: Version) -> bool:
         holders = [keeper for keeper, held in self._term.held.items() if held >= known_at]
@@ -95,7 +111,7 @@ class Usher:
         await self._await_known(self._term.reseat(changed))
 
     async def _await_known(self, version: Version) -> None:
-        """No seat changes until the opening and the last change are safe, and known to every reader. So any two sets of
-        voters that are in use, for entries or for leases, are at most one step apart, and their quorums meet."""
+        """No seat changes until the opening and the last change are safe, and known to every reader: but see `_share`.
+        So any two sets of voters in use, for entries or leases, are at most one step apart, and their quorums meet."""
         await self._term.make_safe(version, math.inf)
         await self._site.journal.await_cleared(version, self._term.state.voters, math.inf)

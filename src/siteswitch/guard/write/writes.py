@@ -183,8 +183,10 @@ class Writer:
             if carry and self._for_clients and not self.packer.is_small(sent):
                 _expect_room(cell, sent)
                 upload = await self._send_on(course, sent, body)
-            booked = _book(cell, sent)
-            if sent.revision.deleted:
+            if not sent.revision.deleted:
+                _expect_room(cell, sent)
+            else:
+                booked = _book(cell, sent)
                 # A failover applies a delete that is not known to be refused, so a hopeless one gets no intent.
                 await self.admission.expect()
                 verdict = await self._checks.preview(sent)
@@ -201,8 +203,10 @@ class Writer:
             made.upload = upload
             if course.not_before:
                 made.intent = replace(made.intent, at=course.not_before)
-            made.cell, made.body, made.booked, made.has_hung_up = cell, body, booked, course.has_hung_up
+            made.cell, made.body, made.has_hung_up = cell, body, course.has_hung_up
             await self.admission.pass_hold(made.intent)
+            # A held put takes no place in a limiter. No store would answer it, so none would be admitted in its stead.
+            made.booked = booked = booked or _book(cell, sent)
             self._waves.begin(job := made)
             course.job = job
             await job.ended

@@ -72,7 +72,7 @@ class Survey:
     def __init__(self, site: Site, name: str) -> None:
         """`name` is the controller's, or empty in a command that has found none."""
         self._site, self._name, config, tasks = site, name, site.config, site.tasks
-        self.local = local_settings(config, controller=False) if name else {}
+        self._local: tuple[int, dict[str, str]] | None = None
         self._nodes = {node: Latest(tasks, partial(self._describe, node)) for node in config.node_names()}
         self._answers = {of: Latest(tasks, partial(self.ask, of, "routine")) for of in config.sites}
         self._lost_journal = Latest(tasks, partial(lost_journal, site))
@@ -80,6 +80,14 @@ class Survey:
         self._parts = {of: list(parts_of(site.stores_of(of)).values()) for of in config.sites}
         self._unprotected: dict[tuple[str, str], list[str]] = {}
         """What each database of each site last said, since a lost site's tables matter most."""
+
+    @property
+    def local(self) -> dict[str, str]:
+        """The digests of the addresses that this controller has loaded. A place can be listed while it runs."""
+        config = self._site.config
+        if self._name and (not self._local or self._local[0] != config.edition):
+            self._local = config.edition, local_settings(config, controller=False)
+        return self._local[1] if self._local else {}
 
     def start(self) -> None:
         self._site.tasks.spawn(self._site.journal.rest.repeat("surveying both sites", self._refresh, _STORES_S / 2))
@@ -184,7 +192,9 @@ class Survey:
 
     def of_processes(self, processes: list[Process]) -> list[Problem]:
         own = [process for process in self.processes() if process.name == self._name] or self.processes()
-        return list(readiness.of_processes(processes, own[0], self.silent())) if own else []
+        config = self._site.config
+        unseated = set(config.whole.node_names()).difference(config.node_names())  # Nothing waits for those.
+        return list(readiness.of_processes(processes, own[0], unseated.union(self.silent()))) if own else []
 
     def _state(self) -> State | None:
         with contextlib.suppress(Unreachable):

@@ -11,6 +11,9 @@ from siteswitch.protocol.messages import Call
 from siteswitch.protocol.versions import Version
 from siteswitch.protocol.ways_in import WaysIn
 
+ALL_HEARD_S = 6.0
+"""Every guard and runner checks in with a controller within this time, even if its last call hung."""
+
 
 class Process(Struct):
     """A node or a guard, in its own words."""
@@ -66,6 +69,10 @@ class Guards(Call[tuple[list[Problem], list[Process]]]):
     """How long to wait for the guards that have answered the roll call and are still trying."""
     check: str = ""
     """If it is that of the last roll call, the guards that passed that one are not called again."""
+    uptime_s: float | None = None
+    """If given, the list is to be complete. The reply has only one problem, if any: that it cannot be yet, since the
+    controller has run for less than this, or than its guards need to find it. It also lists each guard of an earlier
+    release that has just fallen silent."""
 
 
 class AskWaysIn(Call[WaysIn]):
@@ -73,6 +80,8 @@ class AskWaysIn(Call[WaysIn]):
 
     answered: bool = False
     """Only those that have answered its latest roll call, and so are certainly running."""
+    roll_call: bool = False
+    """It first holds one, of the guards and of the runners of jobs."""
 
 
 class Probed(Struct):

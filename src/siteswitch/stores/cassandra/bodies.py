@@ -323,6 +323,11 @@ class CassandraBodies:
     async def problems_without_replication(self) -> list[Problem]:
         return await cassandra_checks.problems(self._config, [host.execute for host in self._hosts], replicates=False)
 
+    async def problems_beside(self, datacenter: str) -> list[Problem]:
+        """For a site that shares its keyspace as the file says, though a change of seats has left it to the journal."""
+        hosts = [host.execute for host in self._hosts]
+        return await cassandra_checks.problems(self._config, hosts, replicates=False, beside=datacenter)
+
     async def stop_replicating_to(self, datacenter: str) -> None:
         """For a site that has been retired, and whose nodes may still be in this cluster."""
         replication = await self._replication()

@@ -39,8 +39,10 @@ def has_neighbours(replication: Mapping[str, str]) -> bool:
     return any(copies != "1" for datacenter, copies in replication.items() if datacenter != "class")
 
 
-async def problems(config: ContentConfig, hosts: Sequence[Execute], *, replicates: bool = True) -> list[Problem]:
-    """`hosts` are in the order of the configuration's."""
+async def problems(
+    config: ContentConfig, hosts: Sequence[Execute], *, replicates: bool = True, beside: str = ""
+) -> list[Problem]:
+    """`hosts` are in the order of the configuration's. The keyspace may have replicas in the datacenter `beside`."""
     where = f"keyspace {config.keyspace} in {config.datacenter}"
     looks = await asyncio.gather(*map(_look_at, config.hosts, hosts))
     nodes = [look for look in looks if isinstance(look, _Node)]
@@ -49,7 +51,7 @@ async def problems(config: ContentConfig, hosts: Sequence[Execute], *, replicate
         found += _clocks(where, nodes, others_are_down=bool(found))
         found += _commit_logs(where, [node.settings for node in nodes], config.user)
         try:
-            found += await _schema(where, config, hosts[looks.index(nodes[0])], replicates)
+            found += await _schema(where, config, hosts[looks.index(nodes[0])], replicates, beside)
         except _FAILURES as error:
             found.append(Problem(where, f"The keyspace could not be checked: {error}", _START_THEM))
     return found
@@ -106,7 +108,7 @@ def _commit_logs(where: str, settings: list[dict[str, str] | None], user: str) -
         yield Problem(where, problem, f"Run `GRANT SELECT ON system_views.settings TO {user}`.")
 
 
-async def _schema(where: str, config: ContentConfig, execute: Execute, replicates: bool) -> list[Problem]:
+async def _schema(where: str, config: ContentConfig, execute: Execute, replicates: bool, beside: str) -> list[Problem]:
     keyspace, found = config.keyspace, []
     query = "SELECT keyspace_name, replication, durable_writes FROM system_schema.keyspaces WHERE keyspace_name IN ?"
     keyspaces = {name: rest for name, *rest in await execute(query, [[keyspace, "system_auth"]])}
@@ -115,7 +117,7 @@ async def _schema(where: str, config: ContentConfig, execute: Execute, replicate
         sites = "both sites" if replicates else "this site"
         fix = f"Create it with NetworkTopologyStrategy, replicas in {sites}, and durable writes."
         found.append(Problem(where, "The keyspace has no durable replicas in this datacenter.", fix))
-    elif not replicates and (others := sorted(replication.keys() - {"class", config.datacenter})):
+    elif not replicates and (others := sorted(replication.keys() - {"class", config.datacenter, beside})):
         problem = f"The keyspace has replicas in {others[0]} too, so each copy from the journal is sent there as well."
         fix = 'If that is the other site, set `replication.content = "store"`, or give each site its own keyspace.'
         fix += " If it has been replaced, run `place remove`, or take it out with ALTER KEYSPACE."

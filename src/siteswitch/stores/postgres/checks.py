@@ -70,7 +70,9 @@ async def _settings(primary: Database, replicates: bool) -> list[Problem]:
             fix = "Run this release's auditors at this site, which upgrade it. If it stays so, their log says why."
             if schema == "siteswitch_tables" and (grant := await grant_for_triggers(primary)):
                 fix = f"Its upgrade makes event triggers. Have a superuser run `{grant}`, and undo that afterwards."
-            found.append(Problem(primary.name, f"The schema {schema} is as an earlier release left it.", fix))
+            # No trial commits to an adopted table, so nothing else shows that this release's guards could.
+            problem = f"The schema {schema} is as an earlier release left it."
+            found.append(Problem(primary.name, problem, fix, "blocker" if schema == "siteswitch_tables" else "warning"))
         found += [Problem(primary.name, *row) for row in await primary.fetch(script("connections"))]
         found += [Problem(primary.name, *row) for row in await primary.fetch(script("horizon"), _LEFT_OPEN_S)]
     except StoreError as error:
