@@ -6,7 +6,7 @@
 
 **Cause.** Each operation had its own list of checks, and went ahead unless it knew a reason not to. A silent controller counted as a writer that needs nothing, and a guard's last word as proof that it runs.
 
-**Fix.** One table, in protocol/needs.py, says what each operation needs, from whom and how fresh. A switch, a rehearsal and `arm` hold a roll call of guards and runners at both sites, and wait for a controller that has only just started. Missing evidence refuses them, unless the operator gives `--accept-untried`, and only warns a failover's dry run. `arm` records what both sites run, and the firing holds a roll call against that record. It cannot use a switch's checks, which compare the tables with the lost site. `status` gives the same reasons in `armed.obstacles`.
+**Fix.** One table, in protocol/needs.py, says what each operation needs, from whom and how fresh. A switch, a rehearsal and `arm` hold a roll call of guards and runners at both sites, and wait for a controller that has only just started. Missing evidence refuses them, unless the operator gives `--accept-untried`, and only warns a failover's dry run. `arm` records what both sites run, and the firing holds a roll call against that record. It cannot use a switch's checks, which compare the tables with the lost site. `status` gives the same reasons in `armed.obstacle`.
 
 An outdated `siteswitch_tables` now keeps its site from taking over. One that is too old for any commit also fails each trial write, and so `/writable`.
 

@@ -209,7 +209,7 @@ async def start_cold(scene, how):
             await asyncio.sleep(5)
         await asyncio.sleep(15)
         why = "have restarted since" if how == "stopped" else "has stood still since"
-        assert why in (await scene.status()).armed.obstacles[0]
+        assert why in (await scene.status()).armed.obstacle
     await scene.expect_still_armed()
 
 
@@ -226,7 +226,7 @@ async def freeze_the_witness(scene):
         with scene.frozen("witness-keeper-0"):
             await asyncio.sleep(3)
         await asyncio.sleep(9)
-        assert (scene.sentry.fired, (await scene.status()).armed.obstacles) == ({}, [])
+        assert (scene.sentry.fired, (await scene.status()).armed.obstacle) == ({}, "")
         assert (await scene.fired()).outcome == "done"
 
 
@@ -278,6 +278,7 @@ async def pause_long(scene):
     load.cancel()
     assert (switch.outcome, scene.sentry.fired) == ("done", {})
     assert switch.write_pause_seconds > 4
+    assert "It has disarmed the armed failover." in switch.reason
     await scene.expect_disarmed("moved")
 
 

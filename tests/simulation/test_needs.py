@@ -115,12 +115,11 @@ def test_an_armed_failover_needs_what_was_recorded_and_nothing_of_the_lost_site(
 async def look_at_the_arming(scene):
     jobs = await set_up(scene.world)
     await scene.arm()
-    assert (await scene.status()).armed.obstacles == []
+    assert (await scene.status()).armed.obstacle == ""
     take(scene.world, jobs, "a gateway")
     await asyncio.sleep(3)
     for controller in ("east-controller-0", "west-controller-0"):
-        [obstacle] = (await scene.status(controller)).armed.obstacles
-        assert REASONS["a gateway"] in obstacle
+        assert REASONS["a gateway"] in (await scene.status(controller)).armed.obstacle
     await restore(scene.world)
 
 

@@ -21,8 +21,10 @@ from siteswitch.protocol.messages.parcels import FetchParcels
 from siteswitch.protocol.messages.scribes import Lose
 from siteswitch.protocol.messages.seats import RaiseLevel
 from siteswitch.protocol.operations import (
+    Abort,
     Arm,
     Failover,
+    Operation,
     PlaceAdd,
     PlaceRemove,
     PlaceReplace,
@@ -541,6 +543,37 @@ def test_two_sites_with_no_witness_go_on_if_the_guest_is_lost_as_it_shares_a_sea
             assert ((await status(world)).seats.witness or "", world.state().seats.witness) == ("", "")
 
     play(script, replace(BARE, witness=False))
+
+
+def test_an_epoch_that_opens_while_a_seat_is_shared_makes_no_witness_of_the_guest():
+    """As in seeds 7340019 and 7340078."""
+
+    async def script(world, clients, faults, operator):
+        await fill(world, operator, "north")
+        order = asyncio.create_task(operator.order(PlaceReplace("west", "north")))
+        await until(lambda: is_shared(world))
+        world.kill("east-scribe-0")
+        world.start("east-scribe-0")
+        await order
+        await asyncio.sleep(5)
+        assert world.state().seats.witness == ""
+
+    play(script, replace(BARE, witness=False))
+
+
+def test_abort_passes_over_a_switch_to_a_site_that_has_lost_its_seat():
+    """As in seeds 7340095 and 7380084."""
+
+    async def script(world, clients, faults, operator):
+        await fill(world, operator, "north")
+        await done(operator, PlaceReplace("west", "north"))
+        await asyncio.sleep(4)
+        casebook = world.storage.sites["north"].casebook
+        await casebook.save(switch := Operation("left", Switch("west"), "", 0, "west-controller-0", revision=1))
+        await done(operator, Abort())
+        await casebook.save(msgspec.structs.replace(switch, outcome="aborted", revision=10**9))
+
+    play(script)
 
 
 def test_a_lost_guest_blocks_neither_a_switch_nor_an_arming():

@@ -93,6 +93,35 @@ async def test_a_table_that_expires_what_is_written_is_named(stores_lab, kind):
     assert "bodies_v1 expires after 86,400 s" in found
 
 
+async def test_a_keyspace_may_be_shared_with_the_other_member_after_a_change_of_seats(stores_lab):
+    store = CassandraBodies(stores_lab.config().places["east"].content)
+    await store.install()
+    try:
+        assert "has replicas in west" not in str(await store.problems_beside("west"))
+        assert "has replicas in west" in str(await store.problems_beside("north"))
+    finally:
+        await store.close()
+
+
+async def test_an_old_schema_of_the_tables_blocks_a_move_and_a_very_old_one_fails_the_trial(stores_lab, kind):
+    shard = stores_lab.config().places["east"].rows[0]
+    admin = await asyncpg.connect(shard.primary, password=shard.password.reveal())
+    await admin.execute(f"CREATE DATABASE {kind}")
+    rows = PostgresRows(replace(shard, primary=shard.primary.replace("/lorewiki", f"/{kind}"), replica=None))
+    try:
+        await rows.install(1)
+        await rows.try_write()
+        await rows._primary.fetch("CREATE SCHEMA siteswitch_tables CREATE TABLE format (version int)")
+        await rows._primary.fetch("INSERT INTO siteswitch_tables.format VALUES (1)")
+        with pytest.raises(StoreError, match="too old for any commit"):
+            await rows.try_write()
+        assert "blocker: The schema siteswitch_tables is as an earlier release left it." in await problems_of(rows)
+    finally:
+        await rows.close()
+        await admin.execute(f"DROP DATABASE {kind} WITH (FORCE)")
+        await admin.close()
+
+
 @pytest.mark.long
 async def test_a_skewed_node_with_another_gone_is_named_as_the_cause(make_lab, monkeypatch):
     lab = await asyncio.to_thread(make_lab, size="ha", stores_only=True, cache=False)

@@ -142,6 +142,10 @@ class Prober:
             store = cell.rows if part.store == "rows" else cell.bodies[part.store]
             by_store = self._site.config.replication.is_by_store(part.store)
             problems = (not by_store and getattr(store, "problems_without_replication", None)) or store.problems
+            config = self._site.config
+            theirs, beside = config.places[config.peer_of(self._of)].content, getattr(store, "problems_beside", None)
+            if beside and theirs and not by_store and config.whole.replication.is_by_store(part.store):
+                problems = partial(beside, theirs.datacenter)
         try:
             async with asyncio.timeout(LONGEST_S):
                 # Connecting can outlast a cache's short timeout, so its problem must show twice.

@@ -180,7 +180,7 @@ def _terms(armed: Json) -> str:
 def _arming(status: Json) -> Iterator[tuple[str, str]]:
     if armed := status.get("armed"):
         yield "Armed failover", f"to {armed['to']} {_terms(armed)}, by {armed['who']}"
-        for obstacle in armed.get("obstacles", ()):
+        if obstacle := armed.get("obstacle"):
             yield "IT CANNOT FIRE", obstacle
     elif disarmed := status.get("disarmed"):
         see = f" (see {disarmed['operation']} in `history`)" if disarmed["operation"] else ""

@@ -289,7 +289,7 @@ class Controller:
                     status.operation = latest if latest and latest.outcome is None else None
         status.armed, status.disarmed = await arming.standing(self._site)
         if status.armed:
-            status.armed.obstacles = await arming.obstacles(self._site, status)
+            status.armed.obstacle = " ".join(await arming.obstacles(self._site, status))
         if not (self._is_confirmed_writer() or await self._colleagues.has_peers_records()):
             status.open_findings = status.conflicts = None
         with contextlib.suppress(Unreachable):

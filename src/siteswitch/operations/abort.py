@@ -90,6 +90,8 @@ async def _try_to_end(run: Run, switch: Operation) -> Fate | None:
         return "ended"
     if _has_moved(switch, journal.state):
         return "fenced"
+    if order.to not in site.config.sites:  # No scribe hands over to a site that has lost its seat.
+        return "ended"
     call = Inquire(switch.id, cancel=not run.operation.order.dry_run)
     heirs, olds = (list(site.config.places[name].scribes) for name in (order.to, site.config.peer_of(order.to)))
     told = [word for word in (await journal.ask(call, _ASK_S, nodes=heirs)).values() if word]

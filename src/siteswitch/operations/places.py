@@ -4,18 +4,17 @@ Each looks at the journal first, so an order that is given again, or taken over,
 """
 
 import asyncio
-import contextlib
 
 from siteswitch.adoption.buckets.first_copies import unfinished_copies
 from siteswitch.config import Place
 from siteswitch.config.fingerprint import shared_settings
-from siteswitch.network.calls import Unreachable
 from siteswitch.operations import rekey
+from siteswitch.operations.evidence import guards_at
 from siteswitch.operations.run import Ended, Run, counted
 from siteswitch.operations.status.guest import ask_guest, follows_journal
 from siteswitch.protocol import operations, quorum, seats
 from siteswitch.protocol.journal import State
-from siteswitch.protocol.messages.readiness import Guards, Process
+from siteswitch.protocol.messages.readiness import Process
 from siteswitch.protocol.messages.seats import Invite, Retire, Trade
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
@@ -23,7 +22,7 @@ from siteswitch.runtime.faults import FAULTS, in_plain_words
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.site.guest import COMPARING
-from siteswitch.site.introspection import ANSWER_S, describe
+from siteswitch.site.introspection import describe
 
 _REREAD_S = 8.0
 """A process reads its changed file within this time, and a guard says so."""
@@ -225,18 +224,14 @@ def nodes_of(site: Site, *, with_guest: bool) -> list[str]:
     return [name for place in places for nodes in place.nodes().values() for name in nodes]
 
 
-async def running(site: Site, *, with_guest: bool = False) -> list[Process]:
-    """Every node and guard that answers, at the places that have seats."""
-    config = site.config.whole
+async def running_nodes(site: Site, *, with_guest: bool) -> list[Process]:
+    asked = (describe(site.network, site.config.whole, node, {}) for node in nodes_of(site, with_guest=with_guest))
+    return [node for node in await together(asked) if isinstance(node, Process)]
 
-    async def guards_at(name: str) -> list[Process]:
-        for controller in config.places[name].controllers:
-            with contextlib.suppress(Unreachable):
-                return (await site.network.call(controller, Guards(listed=True), ANSWER_S))[1]
-        return []
 
+async def running(site: Site) -> list[Process]:
+    """Every node and guard that answers, at the places that have seats. The place that is replaced may be lost."""
     nodes, guards = await asyncio.gather(
-        together(describe(site.network, config, node, {}) for node in nodes_of(site, with_guest=with_guest)),
-        together(map(guards_at, _places_of(site, with_guest=with_guest))),
+        running_nodes(site, with_guest=False), together(guards_at(site, name) for name in site.config.sites)
     )
-    return [*(node for node in nodes if isinstance(node, Process)), *(one for some in guards for one in some)]
+    return [*nodes, *(one for some in guards for one in some or ())]

@@ -111,7 +111,12 @@ class _Switching:
 
     async def _predict(self) -> Ended:
         predicted = await _predict_pause(self._run, self._order, self._observer)
-        return Ended(predicted.outcome, predicted.happened + self._warnings, predicted.next_step)
+        disarms = " It would disarm the armed failover." if self._was_armed else ""
+        return Ended(predicted.outcome, predicted.happened + self._warnings + disarms, predicted.next_step)
+
+    @property
+    def _was_armed(self) -> bool:
+        return self._state is not None and self._state.arming.is_armed
 
     async def _record(self) -> None:
         assert self._state
@@ -136,7 +141,10 @@ class _Switching:
             await self._site.journal.survey()
             behind = ", ".join(operation.unprotected_tables)
             told = f"but all that was written to {behind} has stayed behind" if behind else "and none was lost"
-            self._ended = _moved(run, f"Writes have moved, {told}.{progress.reason and f' {progress.reason}.'}")
+            notes = (
+                progress.reason and f" {progress.reason}."
+            ) + " It has disarmed the armed failover." * self._was_armed
+            self._ended = _moved(run, f"Writes have moved, {told}.{notes}")
         elif not (has_fenced(operation) or is_scribe_lost(progress)):
             operation.write_pause_seconds, self._ended = 0, _aborted(progress)
 

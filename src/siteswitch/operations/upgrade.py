@@ -2,7 +2,7 @@
 
 from siteswitch.operations.evidence import guards_at
 from siteswitch.operations.jobs import Jobs
-from siteswitch.operations.places import nodes_of, running, some_of
+from siteswitch.operations.places import nodes_of, running_nodes, some_of
 from siteswitch.operations.run import Ended, Run
 from siteswitch.protocol import operations
 from siteswitch.protocol.levels import LEVEL
@@ -20,8 +20,8 @@ async def finish(run: Run, order: operations.Upgrade, jobs: Jobs) -> Ended:
         name for name in (*site.config.sites, site.journal.members.seating.guest) if name in site.config.whole.sites
     ]
     guards = dict(zip(sites, await together(guards_at(site, name, ALL_HEARD_S) for name in sites), strict=True))
-    state, nodes = await run.state(), await running(site, with_guest=True)
-    processes = list({one.name: one for some in (nodes, *guards.values()) for one in some or ()}.values())
+    state, nodes = await run.state(), await running_nodes(site, with_guest=True)
+    processes = [one for some in (nodes, *guards.values()) for one in some or ()]
     newest = max([LEVEL, *(process.level for process in processes)])
     if state.level >= newest:
         return Ended("done", f"The journal is at level {state.level}, and no process is newer.")

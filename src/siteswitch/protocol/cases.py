@@ -147,8 +147,8 @@ class Armed(Struct):
     leaves_behind: tuple[str, ...]
     who: str
     operation: str
-    obstacles: list[str] = []
-    """Why it would not fire, or would decline, if the writer were lost now. Each is a sentence."""
+    obstacle: str = ""
+    """Why it would not fire, or would decline, if the writer were lost now. Empty if nothing is known to stop it."""
 
 
 class Disarmed(Struct):

@@ -55,7 +55,7 @@ class Remote:
     """Nor does a listing give more than names."""
     favour = None
     """Nor has any connections to spare."""
-    problems_without_replication = stop_replicating_to = None
+    problems_without_replication = problems_beside = stop_replicating_to = None
     """Nor any settings."""
     get_and_tickets = None
     """Faults can come between the two calls."""
