@@ -27,4 +27,4 @@ The manual shares the gap. The guarantees say that restarting only a keeper's pr
 
 **Also seen.** East's keeper took 4.7 s to vote, though the witness answered it at 22.32. `_check_against_peers` waits a full second for a frozen peer, and the witness was dead by then. Had it voted at once, east might have reopened before the witness died. That would narrow the window and not close it, and was not tried.
 
-**Test.** None yet. A script would kill the heir at `Yield`, freeze west's keeper, and restart the other two. It should find writes closed while west's keeper is frozen, and open soon after it wakes.
+**Test.** `test_a_switch_aborts_within_its_limit_though_two_keepers_restart_and_the_third_is_silent` in tests/simulation/test_short_pauses.py, which is expected to fail. The guarantees now state the wait.

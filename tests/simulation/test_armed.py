@@ -341,6 +341,24 @@ def test_the_old_site_acknowledges_no_put_that_the_count_left_out():
     play(commit_unheard, layout=Layout(scribes=1))
 
 
+async def keep_the_key_available(scene):
+    await write(scene.clients)
+    await scene.arm()
+    await asyncio.sleep(3)
+    with scene.faults.lagging("blobs", 600), contextlib.ExitStack() as later:
+        scene.at("rows.commit", lambda: later.enter_context(scene.frozen("east-scribe-0")))
+        await scene.clients.write(scene.clients.new_put(FILE), "east")
+        failover = await scene.fired()
+    assert failover.counts == {}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/deposed-guard-acknowledges-past-the-consent.md"
+)
+def test_a_put_that_was_never_acknowledged_leaves_its_key_available():
+    play(keep_the_key_available, layout=Layout(scribes=1))
+
+
 async def forward(scene, erased):
     """The put's row is in a parcel, and its body only in west's store."""
     await scene.arm()

@@ -60,6 +60,23 @@ def test_a_rejoin_closes_a_put_that_never_committed_though_keepers_have_rebooted
     assert offences(rejoin_after_a_power_cut, Layout(**shape)) == []
 
 
+async def fail_over_past_a_silent_witness(scene):
+    scene.intercept(Ship, lambda *_: asyncio.Event().wait())
+    with contextlib.ExitStack() as delays:
+        async with power_cut_under_a_put(scene, "east", "west"):
+            delays.enter_context(scene.faults.hung(scene.world.storage.sites["east"].servers["rows"]))
+            delays.enter_context(mock.patch.object(Depot, "refill", refuse))
+        delays.enter_context(scene.faults.isolated("witness"))
+        await scene.operator.order(Failover("west"))
+    await asyncio.sleep(10)
+    assert (await scene.operator.order(Rejoin("east"))).outcome == "done"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/failover-asks-once-for-a-parcel.md")
+def test_a_put_that_never_committed_is_closed_once_a_silent_witness_answers():
+    assert offences(fail_over_past_a_silent_witness, CARRYING) == []
+
+
 async def fail_back_before_the_repair(scene):
     async with power_cut_under_a_put(scene, "east"):
         await scene.operator.order(Failover("west", confirm_down=("east",)))

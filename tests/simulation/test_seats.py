@@ -8,7 +8,7 @@ from dataclasses import replace
 
 import msgspec
 import pytest
-from steps import FILE, PAGE, holds, until, write
+from steps import FILE, PAGE, holds, refuse, until, write
 
 from siteswitch.config.secrets import Secret
 from siteswitch.payload import Payload
@@ -572,6 +572,19 @@ def test_abort_passes_over_a_switch_to_a_site_that_has_lost_its_seat():
         await casebook.save(switch := Operation("left", Switch("west"), "", 0, "west-controller-0", revision=1))
         await done(operator, Abort())
         await casebook.save(msgspec.structs.replace(switch, outcome="aborted", revision=10**9))
+
+    play(script)
+
+
+def test_no_site_gets_a_seat_while_the_writer_cannot_log_in_to_its_stores():
+    async def script(world, clients, faults, operator):
+        await fill(world, operator, "north")
+        theirs = world.storage.connect("north")
+        world.services["east-controller-0"]._site.visit = lambda _: theirs
+        theirs.rows[0].heads = refuse
+        await refused(operator, PlaceReplace("west", "north"), "east cannot use the stores of north")
+        del theirs.rows[0].heads
+        await done(operator, PlaceReplace("west", "north"))
 
     play(script)
 

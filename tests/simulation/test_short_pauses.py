@@ -4,6 +4,7 @@ import asyncio
 from functools import partial
 
 import pytest
+from steps import FILE, holds, until, write
 
 from siteswitch.protocol.operations import Failover, Switch
 from siteswitch_lab.simulation.layout import Layout
@@ -29,6 +30,36 @@ async def move_to_a_paused_scribe(order, world, clients, faults, operator):
 @pytest.mark.parametrize("order", [Switch("west"), Failover("west")], ids=["switch", "failover"])
 def test_a_move_waits_a_moment_for_the_sites_only_scribe(order):
     assert run_script(partial(move_to_a_paused_scribe, order), Layout()).offences == []
+
+
+async def restart_two_keepers_in_a_pause(world, clients, faults, operator):
+    """Returns whether the old site writes again within the limit, while the standby's keeper stands still."""
+
+    def strike():
+        world.kill("west-scribe-0")
+        pause(world, world.process("west-keeper-0"), 15)
+        for name in ("east-keeper-0", "witness-keeper-0"):
+            world.kill(name)
+            world.loop.call_later(3, world.start, name)
+
+    await asyncio.sleep(5)
+    world.events.tripwires["rows.fence"] = strike
+    order = asyncio.create_task(operator.order(Switch("west", max_pause_s=10)))
+    await until(lambda: "west-scribe-0" not in world.services)
+    await asyncio.sleep(10)
+    has_reopened = (
+        await clients.write(clients.new_put(FILE), "east")
+    ).outcome == "acknowledged" and world.loop.now < 21
+    world.start("west-scribe-0")
+    await order
+    await asyncio.sleep(10)
+    await write(clients)
+    return has_reopened
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/restarted-keepers-hold-up-an-abort.md")
+def test_a_switch_aborts_within_its_limit_though_two_keepers_restart_and_the_third_is_silent():
+    assert holds(restart_two_keepers_in_a_pause, Layout())
 
 
 async def status_with_a_paused_database(world, clients, faults, operator):

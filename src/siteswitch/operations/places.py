@@ -4,15 +4,17 @@ Each looks at the journal first, so an order that is given again, or taken over,
 """
 
 import asyncio
+import contextlib
 
 from siteswitch.adoption.buckets.first_copies import unfinished_copies
-from siteswitch.config import Place
+from siteswitch.auditor.probes import LONGEST_S
+from siteswitch.config import ConfigError, Place
 from siteswitch.config.fingerprint import shared_settings
 from siteswitch.operations import rekey
 from siteswitch.operations.evidence import guards_at
 from siteswitch.operations.run import Ended, Run, counted
 from siteswitch.operations.status.guest import ask_guest, follows_journal
-from siteswitch.protocol import operations, quorum, seats
+from siteswitch.protocol import operations, quorum, readiness, seats
 from siteswitch.protocol.journal import State
 from siteswitch.protocol.messages.readiness import Process
 from siteswitch.protocol.messages.seats import Invite, Retire, Trade
@@ -23,6 +25,8 @@ from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.site.guest import COMPARING
 from siteswitch.site.introspection import describe
+from siteswitch.site.trials import Part, attempt, parts_of, try_read
+from siteswitch.stores.sharded import Stores
 
 _REREAD_S = 8.0
 """A process reads its changed file within this time, and a guard says so."""
@@ -101,6 +105,7 @@ async def _replace(run: Run, order: operations.PlaceReplace) -> Ended:
     if old in now.sites:
         await _expect_secrets(site, old, new)
         await _expect_whole(run, new)
+        await _expect_logins(site, new)
     if order.dry_run:
         return Ended("done", f"{new} would take the seat of {old}, which would be the guest. No write would wait.")
     run.step("share the seat")
@@ -182,6 +187,26 @@ async def _expect_secrets(site: Site, old: str, new: str) -> None:
             if process.place == site.name and process.role != "keeper" and store not in process.lacks.get(old, {}):
                 why = f"{process.name} lacks {secret}, for `places.{new}.{store}`."
                 raise Ended("refused", why, f"Give it to {site.name}'s processes. A variable needs a restart.")
+
+
+async def _expect_logins(site: Site, new: str) -> None:
+    """The guest tries its stores with its own secrets and addresses, which says nothing of the writer's."""
+    if not site.visit:
+        return
+    stores = Stores(theirs := site.visit(new))
+
+    async def log_in(part: Part) -> None:
+        with contextlib.suppress(ConfigError):  # This process has no use for a secret that it still lacks.
+            await try_read(stores, part, None)
+
+    try:
+        parts = parts_of(stores).values()
+        found = await together(attempt(f"{new} {part.name}", "login", log_in(part), LONGEST_S) for part in parts)
+    finally:
+        site.tasks.spawn(theirs.close())
+    if problems := [problem for some in found for problem in some]:
+        why = f"{site.name} cannot use the stores of {new}. {readiness.summary(problems)}"
+        raise Ended("refused", why, f"Correct `places.{new}` and its secrets at {site.name}.")
 
 
 async def _expect_whole(run: Run, name: str) -> None:

@@ -30,6 +30,8 @@ class Site:
     journal: Journal
     network: Network
     tasks: Tasks
+    visit: Callable[[str], SiteStores] | None = None
+    """Connects to the stores of any site that is listed, as this one would if that were its peer."""
     reconnect: Callable[[], SiteStores] | None = None
     """Gives its own stores again, with no connection open. Simulated stores have no connections."""
     repaired_at: float = -math.inf

@@ -29,6 +29,7 @@ async def open_site(config: Config, name: str, *, follows_seats: bool = True) ->
     peers = [connect(view.places[view.peer_of(name)], far=True)]
     site = Site.assemble(view, name, network, own, peers[0])
     site.reconnect = partial(connect, config.site(name))
+    site.visit = lambda other: connect(config.whole.places[other], far=True)
 
     def expect(of: str) -> None:
         expect_owners(site, of, site.stores_of(of))
