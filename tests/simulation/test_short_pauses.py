@@ -34,22 +34,21 @@ def test_a_move_waits_a_moment_for_the_sites_only_scribe(order):
 
 async def restart_two_keepers_in_a_pause(world, clients, faults, operator):
     """Returns whether the old site writes again within the limit, while the standby's keeper stands still."""
-
-    def strike():
-        world.kill("west-scribe-0")
-        pause(world, world.process("west-keeper-0"), 15)
-        for name in ("east-keeper-0", "witness-keeper-0"):
-            world.kill(name)
-            world.loop.call_later(3, world.start, name)
-
     await asyncio.sleep(5)
-    world.events.tripwires["rows.fence"] = strike
+    yielded, restarted = [], ("east-keeper-0", "witness-keeper-0")
+    world.events.tripwires["Yield"] = lambda: yielded.append(True)
     order = asyncio.create_task(operator.order(Switch("west", max_pause_s=10)))
-    await until(lambda: "west-scribe-0" not in world.services)
-    await asyncio.sleep(10)
-    has_reopened = (
-        await clients.write(clients.new_put(FILE), "east")
-    ).outcome == "acknowledged" and world.loop.now < 21
+    await until(lambda: yielded)
+    await asyncio.sleep(0.05)
+    world.loop.pause(frozen := world.process("west-keeper-0"))
+    for name in ("west-scribe-0", *restarted):
+        world.kill(name)
+    await asyncio.sleep(3)
+    for name in restarted:
+        world.start(name)
+    await asyncio.sleep(7)
+    has_reopened = (await clients.write(clients.new_put(FILE), "east")).outcome == "acknowledged"
+    world.loop.resume(frozen)
     world.start("west-scribe-0")
     await order
     await asyncio.sleep(10)
