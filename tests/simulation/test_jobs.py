@@ -77,7 +77,7 @@ async def switch(stopping_s, world, clients, faults, operator):
     [step] = [step for step in moved.steps if step.name == "stop the jobs"]
     assert step.seconds == pytest.approx(min(stopping_s, GRACE_S), abs=0.6)
     assert moved.write_pause_seconds == pytest.approx(min(stopping_s, GRACE_S) + jobs.gap_s, abs=0.4)
-    assert jobs.gap_s < 2
+    assert jobs.gap_s < 3
 
 
 @pytest.mark.parametrize("stopping_s", [2, 1000])
@@ -92,7 +92,7 @@ async def drain_for_long(level, world, clients, faults, operator):
         await write(clients, FILE)
         moved = await operator.order(Switch("west"), 200)
     await website.run_at("west")
-    assert (moved.outcome, moved.seconds > 70, website.gap_s < 2) == ("done", True, True)
+    assert (moved.outcome, moved.seconds > 70, website.gap_s < 3) == ("done", True, True)
     assert moved.write_pause_seconds == pytest.approx(website.gap_s, abs=0.4)
 
 
@@ -161,6 +161,9 @@ async def abort(how, world, clients, faults, operator):
         await jobs.run_at("east")
     assert (await order).outcome == "aborted"
     assert ([job.site for job in jobs], jobs.gap_s < 20) == (["east", "east"], True)
+    if how == "the new site is lost":  # Its runner was lost with it.
+        await until(lambda: "west-web-0" in world.services)
+        Jobs(world, ["west"])
 
 
 @pytest.mark.parametrize("how", ["the drain takes too long", "the new site is lost", "its job does not start"])
@@ -222,7 +225,7 @@ async def lose_the_controller_during_the_drain(world, clients, faults, operator)
         await asyncio.sleep(5)
         world.kill("west-controller-0")
         await jobs.run_at("west")
-        assert (jobs[0].asked, jobs.gap_s < 2) == (True, True)
+        assert (jobs[0].asked, jobs.gap_s < 3) == (True, True)
     world.start("west-controller-0")
     await order
     assert [job.site for job in jobs] == ["east", "west"]

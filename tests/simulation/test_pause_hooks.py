@@ -76,7 +76,9 @@ async def lose_the_controller_while_holding(world, clients, faults, operator):
 
 async def count_the_hold_that_nobody_tended(world, clients, faults, operator, dies_after_s=1.5, away_s=5):
     log = install(world, hold=("pause", 2, True, 0), release=("resume", 0, True, 0))
-    order = asyncio.create_task(operator.order(Switch("west")))
+    order = asyncio.create_task(
+        operator.order(Switch("west", accept_untried="east-controller-0" not in world.services))
+    )
     await until(lambda: log)
     held_at = clock.now()
     await asyncio.sleep(dies_after_s)

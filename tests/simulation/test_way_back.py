@@ -222,4 +222,5 @@ async def await_every_hook(world, clients, faults, operator):
 )
 def test_the_clients_show_a_longer_outage_without_each_safeguard(monkeypatch, safeguard, without, script):
     monkeypatch.setattr(*safeguard, without)
+    monkeypatch.setattr(way_back, "_RETURNS", 0)  # It would stand in for the wait for a restart.
     assert ("planned_switch", "no put of a media was taken") in offences(script)

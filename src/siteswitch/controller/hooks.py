@@ -126,6 +126,7 @@ async def fire(run: Run, moments: tuple[Moment, ...], ending: Ended | None = Non
             with contextlib.suppress(Unreachable):
                 await run.state(patience_s)
             patience_s -= clock.now() - asked_at
+            deadline += 0 if has_moved else clock.now() - asked_at  # Only a failover's answer has a time to keep.
         writer = state.writer if (state := run.confirmed_state) else None
         async with asyncio.TaskGroup() as group:
             for (name, hook), when in product(hooks.items(), moments):
