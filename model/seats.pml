@@ -15,13 +15,13 @@
  *   spin -DPUT -DTERMS=2 -a seats.pml && gcc -O2 -w -DSAFETY -DNOREDUCE -o pan pan.c && ./pan -n -w26
  *
  * These searches end with no error. PUT and DELETE with three terms, and BOTH with three, have not been searched to the end.
- *   (no macro)                          5,401,746 states
- *   WITNESS                             9,018,514
- *   BOTH TERMS=2 CHANGES=4              6,055,497
- *   PUT TERMS=2                         1,695,791
- *   PUT TERMS=2 WITNESS                 2,169,207
+ *   (no macro)                          6,596,317 states
+ *   WITNESS                            11,052,410
+ *   BOTH TERMS=2 CHANGES=4              9,992,704
+ *   PUT TERMS=2                         2,011,904
+ *   PUT TERMS=2 WITNESS                 2,652,479
  *   DELETE TERMS=2                     10,010,787
- *   DELETE TERMS=2 CHANGES=2 WITNESS    3,499,612
+ *   DELETE TERMS=2 CHANGES=2 WITNESS    5,200,034
  *
  * Each of these gives a counterexample.
  *   ONE_ENTRY CHANGES=1 TERMS=2                            One entry swaps the places, and the new seats make it safe.
@@ -30,6 +30,7 @@
  *   ELECTED_BY_ITS_OWN_SEATS CHANGES=2 TERMS=2             An election ignores newer seats in its promises.
  *   HANDED_OVER_BEFORE_SHARING_IS_SAFE CHANGES=2 TERMS=2   The second entry does not wait for the first.
  *   CHANGE_BEFORE_OPENING_IS_SAFE                          A new scribe changes a seat at once.
+ *   ANY_SCRIBE_GIVES_BACK_AT_ONCE                          It gives back a seat that an earlier scribe handed over.
  *   GUEST_MAY_OPEN PUT TERMS=2                             A failover goes to a site that is no member.
  *   HANDED_OVER_BEFORE_MARKS PUT TERMS=2                   A put's only parcel outside the writer leaves with its place.
  *   PARCELS_KEPT_FOR_MEMBERS_ONLY PUT TERMS=2              A shared seat's newcomer lacks a put whose parcel is erased.
@@ -154,6 +155,12 @@ inline open_term() { site[t] = k; s = NOW; append(); phase[t] = open; seated[t] 
 #define READERS_KNOW true
 #endif
 
+#ifdef ANY_SCRIBE_GIVES_BACK_AT_ONCE
+#define SHARED_IT true
+#else
+#define SHARED_IT (seated[t] != ENTRY(t, 0))
+#endif
+
 #define MAY_CHANGE (phase[t] == open && changes < CHANGES && SETTLED && READERS_KNOW)
 #define UNSHARED (!SHARED(NOW, SECOND_SEAT) && !SHARED(NOW, THIRD_SEAT))
 
@@ -259,7 +266,7 @@ inline term_steps() {
   :: MAY_CHANGE -> change_steps()
 
   /* The scribe that has shared a seat may give it back, though the sharing is neither safe nor known. */
-  :: phase[t] == open && changes < CHANGES && seated[t] != ENTRY(t, 0) && !UNSHARED ->
+  :: phase[t] == open && changes < CHANGES && SHARED_IT && !UNSHARED ->
        s = (SHARED(NOW, SECOND_SEAT) -> NOW ^ BIT(MEMBER(NOW ^ NORTHS)) : NOW ^ BIT(WITNESS_OF(NOW ^ NEW_WITNESSES)));
        change()
 

@@ -39,6 +39,7 @@ BROKEN = [
     ("seats", "ELECTED_BY_ITS_OWN_SEATS", "CHANGES=2", "TERMS=2"),
     ("seats", "HANDED_OVER_BEFORE_SHARING_IS_SAFE", "CHANGES=2", "TERMS=2"),
     ("seats", "CHANGE_BEFORE_OPENING_IS_SAFE"),
+    ("seats", "ANY_SCRIBE_GIVES_BACK_AT_ONCE"),
     ("seats", "GUEST_MAY_OPEN", "PUT", "TERMS=2"),
     ("seats", "HANDED_OVER_BEFORE_MARKS", "PUT", "TERMS=2"),
     ("seats", "PARCELS_KEPT_FOR_MEMBERS_ONLY", "PUT", "TERMS=2"),
