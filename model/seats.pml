@@ -20,7 +20,7 @@
  *   BOTH TERMS=2 CHANGES=4              9,992,704
  *   PUT TERMS=2                         2,011,904
  *   PUT TERMS=2 WITNESS                 2,652,479
- *   DELETE TERMS=2                     10,010,787
+ *   DELETE TERMS=2                     13,118,635
  *   DELETE TERMS=2 CHANGES=2 WITNESS    5,200,034
  *
  * Each of these gives a counterexample.

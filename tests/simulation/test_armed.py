@@ -29,7 +29,6 @@ from siteswitch_lab.simulation.run import run_armed, run_script
 
 CARRIED = Layout(carry_bytes=ALL)
 FIRER, SCRIBE = "west-controller-0", "west-scribe-0"
-MAKE_SAFE = Term.make_safe
 
 
 class Scene:
@@ -717,11 +716,15 @@ def test_an_after_hook_that_was_told_of_no_writer_is_owed():
 
 
 async def take_effect_late(scene):
-    log = install(scene.world, dns=("after", 0, True, 0))
+    log, cut = install(scene.world, dns=("after", 0, True, 0)), contextlib.ExitStack()
+
+    def make_safe(*arguments, make_safe=Term.make_safe, **options):
+        cut.enter_context(cut_the_witness(scene))
+        return make_safe(*arguments, **options)
+
     with scene.faults.stopped("east"):
         await asyncio.sleep(2)
-        with contextlib.ExitStack() as cut, mock.patch.object(Term, "make_safe", autospec=True) as make_safe:
-            make_safe.side_effect = lambda *args: (cut.enter_context(cut_the_witness(scene)), MAKE_SAFE(*args))[1]
+        with cut, mock.patch.object(Term, "make_safe", make_safe):
             assert (await scene.operator.order(Failover("west"), 300)).outcome != "done"
         await until(lambda: ("dns", "west") in log)
     scene.world.config.hooks.clear()
