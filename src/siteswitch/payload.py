@@ -17,6 +17,16 @@ def _is_small(size: int) -> bool:
     return size <= CHUNK_BYTES
 
 
+def why_no_temporary_file() -> str:
+    """Empty if one can be written just now."""
+    try:
+        with tempfile.TemporaryFile(buffering=0) as file:
+            file.write(b"trial")
+    except OSError as error:
+        return error.strerror or str(error)
+    return ""
+
+
 class Payload:
     """Any number of readers may use it at once. Its file goes when the last reference does."""
 

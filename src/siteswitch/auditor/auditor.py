@@ -229,7 +229,14 @@ class Auditor:
                 lane.leave_copying(call.seconds)
             await self._share()
             return None
-        return self._troubles() if isinstance(call, Troubles) else [duty.name for duty in self._mine()]
+        return self._troubles() if isinstance(call, Troubles) else self._seen_to()
+
+    def _seen_to(self) -> list[str]:
+        """It leaves out those of its own lanes that are stuck, so the next auditor tries them too. One that has been
+        taken over is passed no further, or a fault that all share would have every auditor copy the same writes."""
+        stuck = {lane.name for lane in self._lanes if lane.is_stuck}
+        own = self._duties[self._place]
+        return [duty.name for duty in self._mine() if not (duty.name in stuck and duty in own)]
 
     def make_way(self) -> None:
         """Sweep and scrub nothing for a moment."""
@@ -243,7 +250,7 @@ class Auditor:
         return total
 
     def _troubles(self) -> list[Trouble]:
-        return [Trouble(lane.lane, why) for lane in self._lanes if (why := lane.trouble())]
+        return [Trouble(lane.lane, why, is_failing=lane.is_stuck) for lane in self._lanes if (why := lane.trouble())]
 
     async def _complain(self) -> None:
         for trouble in self._troubles():

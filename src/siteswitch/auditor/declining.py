@@ -1,9 +1,12 @@
-"""An auditor that is crawling or starved declines its calls. Callers pass over it, and the next takes its duties."""
+"""An auditor that is crawling, is starved or has no room for large bodies declines its calls. Callers pass over it, and
+the next takes its duties.
+"""
 
 import math
 from typing import Any
 
 from siteswitch.network.calls import Declined, Handler
+from siteswitch.payload import why_no_temporary_file
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.auditors import IsHealthy, Ping, StandAside
 from siteswitch.runtime import clock
@@ -27,6 +30,7 @@ class _Relief:
     def __init__(self, site: Site, others: list[str]) -> None:
         self._site, self._others, self.stalls, self.theft = site, others, Stalls(), Theft()
         self._relieved_until = self._rests_until = -math.inf
+        self.lacks_room = False
 
     @property
     def declines(self) -> bool:
@@ -34,6 +38,9 @@ class _Relief:
         return now < self._relieved_until and (self.stalls.is_crawling or now < self._rests_until)
 
     async def seek(self) -> None:
+        self.lacks_room = bool(why_no_temporary_file())
+        if self.lacks_room:
+            self._rests_until = max(self._rests_until, clock.now() + _RELIEVED_S)
         ask, resting = self._site.journal.ask, clock.now() < self._rests_until
         if self.theft.share > _STARVED and not resting:
             healthy = await ask(IsHealthy(), _ANSWER_S, nodes=self._others)
@@ -53,8 +60,10 @@ def declining(handler: Handler, site: Site, name: str) -> Handler:
 
     async def handle(call: Call[Any]) -> Any:
         if relief.declines and not isinstance(call, StandAside):
-            raise Declined("it gets hardly any time to run")
-        return relief.theft.share < _HEALTHY if isinstance(call, IsHealthy) else await handler(call)
+            raise Declined("it can write no temporary file" if relief.lacks_room else "it gets hardly any time to run")
+        if isinstance(call, IsHealthy):
+            return relief.theft.share < _HEALTHY and not relief.lacks_room
+        return await handler(call)
 
     site.tasks.spawn(relief.stalls.run())
     site.tasks.spawn(relief.theft.run())

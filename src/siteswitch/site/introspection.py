@@ -12,6 +12,7 @@ from siteswitch.config.fingerprint import Digests, local_settings, nodes_key, sh
 from siteswitch.config.secrets import secrets_in
 from siteswitch.network.calls import Network, Unreachable
 from siteswitch.network.rotation import TOKENS, in_use
+from siteswitch.payload import why_no_temporary_file
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.levels import LEVEL
 from siteswitch.protocol.messages.readiness import Describe, Process
@@ -107,6 +108,9 @@ class Introspection:
         ]
         if TOKENS.misfit:
             problems.append(Problem("tokens", f"The earlier ones stay in use: {TOKENS.misfit}", "Mend that file."))
+        if self._role == "auditor" and (why := why_no_temporary_file()):
+            problem = f"Large bodies cannot be copied, since no temporary file can be written: {why}."
+            problems.append(Problem("temporary directory", problem, "Make room there."))
         if self._role == "controller":
             problems += [*programs.of_renderers(config), *programs.of_hooks(config)]
         elif self._role == "auditor" and any(kind.render_at_standby for kind in config.kinds.values()):

@@ -50,6 +50,8 @@ class CountListers(Call[Listed | None]):
 class Trouble(Struct):
     lane: Lane
     why: str
+    is_failing: bool = False
+    """The lane's work fails, and is not only slow."""
 
 
 class Troubles(Call[list[Trouble]]):
