@@ -8,6 +8,7 @@ from functools import partial
 import pytest
 from steps import FILE, PAGE, write
 
+from siteswitch.guard import OutcomeUnknown
 from siteswitch.protocol.operations import Failover, Rejoin, Switch
 from siteswitch_lab.simulation.clients import FILES, KEYS, PAGES
 from siteswitch_lab.simulation.layout import SITES, Layout
@@ -210,10 +211,7 @@ async def restore_both_to_before_the_journal(world, clients, faults, operator):
     first[FILE] = await write(clients, FILE)
     await asyncio.sleep(2)
     backups.append(copy.deepcopy(west.rows[0].tables))
-    guard = world.services["east-web-0"]
-    while max(next(disk.entries(0)).previous for disk in world.disks.values()) < first[FILE] + 1000:
-        await world.ask("east-web-0", guard.put("page", "filler"), 5)
-    await world.ask("east-web-0", guard.delete("page", "filler"), 5)
+    await outgrow(world, first[FILE])
     for site, backup in zip((east, west), backups, strict=True):
         site.rows[0].restore(backup)
     await asyncio.sleep(10)
@@ -228,6 +226,59 @@ async def restore_both_to_before_the_journal(world, clients, faults, operator):
 
 def test_two_databases_that_are_older_than_the_journal_go_on_with_what_either_has_on_the_operators_word():
     assert run_script(restore_both_to_before_the_journal, Layout(journal_records=400)).offences == []
+
+
+async def outgrow(world, version):
+    guard = world.services["east-web-0"]
+    while max(next(disk.entries(0)).previous for disk in world.disks.values()) < version + 1000:
+        await world.ask("east-web-0", guard.put("page", "filler"), 5)
+    await world.ask("east-web-0", guard.delete("page", "filler"), 5)
+
+
+async def resend_from_the_gap(world, clients, faults, operator):
+    def put():
+        return world.ask("east-web-0", guard.put("page", "resent", idempotency_key="once"), 30)
+
+    faults.loses_data, guard = True, world.services["east-web-0"]
+    await asyncio.sleep(4)
+    backups = [(site.rows[0], copy.deepcopy(site.rows[0].tables)) for site in world.storage.sites.values()]
+    await outgrow(world, (await put()).version)
+    await world.ask("east-web-0", guard.delete("page", "resent"), 5)
+    for rows, backup in backups:
+        rows.restore(backup)
+    await asyncio.sleep(10)
+    assert (await operator.order(Failover("east", accept_backup=True))).outcome == "needs_attention"
+    await asyncio.sleep(10)
+    with pytest.raises(OutcomeUnknown):
+        await put()
+    assert world.storage.sites["east"].shard(key := ("page", "resent")).head(key).deleted
+
+
+def test_a_resend_from_the_gap_before_the_journal_undoes_no_delete():
+    assert run_script(resend_from_the_gap, Layout(journal_records=400)).offences == []
+
+
+async def restore_the_new_writer_before_the_rejoin(world, clients, faults, operator):
+    faults.loses_data, west = True, world.storage.sites["west"].rows[0]
+    await asyncio.sleep(4)
+    backup = copy.deepcopy(west.tables)
+    await outgrow(world, version := await write(clients, FILE))
+    await asyncio.sleep(2)
+    with faults.stopped("east"):
+        assert (await operator.order(Failover("west"))).outcome == "done"
+        west.restore(backup)
+        await asyncio.sleep(5)
+        assert "--confirm-down east" in (await operator.order(Failover("west", accept_backup=True))).reason
+    await asyncio.sleep(10)
+    refusal = await operator.order(Failover("west", accept_backup=True))
+    assert (refusal.outcome, "rejoin --site east" in refusal.reason) == ("refused", True)
+    await operator.order(Rejoin("east"))
+    await asyncio.sleep(10)
+    assert (await clients.read(FILE, "west")).found.version == version
+
+
+def test_no_backup_is_accepted_while_the_old_site_may_have_a_whole_copy():
+    assert run_script(restore_the_new_writer_before_the_rejoin, Layout(journal_records=400)).offences == []
 
 
 async def restore_a_bucket_from_between_two_returns(world, clients, faults, operator):

@@ -7,10 +7,13 @@ from collections.abc import Iterable, Mapping
 
 from siteswitch.operations.run import LAPSE_S, Ended, Run, counted
 from siteswitch.protocol.cases import Problem
+from siteswitch.protocol.messages.scribes import GiveUpSince
 from siteswitch.protocol.operations import Failover
-from siteswitch.protocol.trust import Verified
+from siteswitch.protocol.trust import Record, Verified
+from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.retry import persist
 from siteswitch.runtime.tasks import together
 from siteswitch.scribe.bridging import without_journal
 from siteswitch.scrub.copy import accept_backup
@@ -61,22 +64,24 @@ async def accept_old_databases(run: Run, order: Failover) -> Ended | None:
     own = await _older_than_the_journal(site, dict(enumerate(site.stores.rows)))
     if not own:
         return None
-    is_member = site.journal.state.sites[site.peer_name].standing == "member"
-    if with_peer := is_member and site.peer_name not in order.confirm_down:
+    standing, peer = site.journal.state.sites[site.peer_name].standing, site.peer_name
+    is_asked = standing != "abandoned" and peer not in order.confirm_down
+    if is_asked:  # Nothing is given up while the other site may have it, even one that has yet to rejoin.
         try:
             both = await _older_than_the_journal(site, {shard: site.peer.rows[shard] for shard in own})
         except FAULTS as error:
-            why = f"{site.peer_name} may have a whole copy, but cannot be asked: {error}."
-            return Ended("refused", why, f"Start its databases. If they are gone, add --confirm-down {site.peer_name}.")
+            why = f"{peer} may have a whole copy, but cannot be asked: {error}."
+            return Ended("refused", why, f"Start its databases. If they are gone, add --confirm-down {peer}.")
         if not (own := {shard: own[shard] for shard in both}):
-            return Ended(
-                "refused", f"{site.peer_name} has a whole copy, so nothing need be given up.", "Watch `status`."
-            )
+            next_step = "Watch `status`." if standing == "member" else f"Run `rejoin --site {peer}`."
+            return Ended("refused", f"{peer} has a whole copy, so nothing need be given up.", next_step)
     shards = counted(len(own), "shard")
     if order.dry_run:
         return Ended("done", f"{shards} would go on from the backups. Later writes and deletes may be lost unlisted.")
     run.operation.complete = False
-    await together(accept_backup(site.stores.rows[shard], life, with_peer=with_peer) for shard, life in own.items())
+    await _give_up_requests(site, min(record.mark("rows") for record in own.values()))
+    with_peer = is_asked and standing == "member"
+    await together(accept_backup(site.stores.rows[shard], one.life, with_peer=with_peer) for shard, one in own.items())
     deadline = clock.now() + _WHOLE_S
     while not (whole := await _are_whole(site, own)) and clock.now() < deadline:
         await asyncio.sleep(_POLL_S)
@@ -86,10 +91,17 @@ async def accept_old_databases(run: Run, order: Failover) -> Ended | None:
     return Ended("needs_attention", happened, next_step)
 
 
-async def _older_than_the_journal(site: Site, shards: Mapping[int, Rows]) -> dict[int, str]:
-    """Each with its life."""
+async def _give_up_requests(site: Site, above: Version) -> None:
+    """The backups lack the idempotency keys of the gap. Every guard knows that before they take a write, or a resend
+    from the gap would pass for a new write, and undo later ones."""
+    if site.journal.state.level >= 2:
+        version = await persist(lambda: site.journal.amend(GiveUpSince(site.name, above)), _WHOLE_S)
+        await site.journal.await_cleared(version, site.journal.state.voters, _WHOLE_S)
+
+
+async def _older_than_the_journal(site: Site, shards: Mapping[int, Rows]) -> dict[int, Record]:
     records = dict(zip(shards, await together(rows.record() for rows in shards.values()), strict=True))
-    return {shard: one.life for shard, one in records.items() if one.mark("rows") < site.journal.tip.start}
+    return {shard: one for shard, one in records.items() if one.mark("rows") < site.journal.tip.start}
 
 
 async def _are_whole(site: Site, shards: Iterable[int]) -> bool:

@@ -139,6 +139,8 @@ async def _copy_rows(site: Site, cell: Cell, tally: Tally) -> Version:
     is_whole = mark >= start and state.sites[site.peer_name].standing == "member"
     if not is_whole and accepted != _acceptance(life, with_peer=True):
         way_out = f", and this database is older than the journal. Restore a later backup, or {_way_out(state)}"
+        if mark >= start and state.sites[site.peer_name].standing != "abandoned":
+            raise Unreachable(f"this database is older than the journal, and waits for {site.peer_name} to rejoin")
         raise Unreachable(f"{site.peer_name} has no whole copy of the rows to give{way_out if state.intents else ''}")
     return max(await _take_rows(site, OneLife(cell, life).cell, theirs, tally), start)
 
