@@ -158,3 +158,17 @@ async def restart_a_keeper_that_has_found_damage(scene):
 
 def test_a_restart_does_not_make_a_keeper_deny_a_parcel_that_it_has_lost():
     assert offences(restart_a_keeper_that_has_found_damage, CARRIED) == []
+
+
+async def reboot_the_standby_under_a_backlog(scene):
+    scene.faults.reboots = True
+    with scene.faults.stopped("west"):
+        await asyncio.sleep(3)
+        assert (await scene.put()).carried
+        slow_down_fetching(scene, 60)
+    await asyncio.sleep(3)
+    assert "west" in (await scene.status()).places_answering
+
+
+def test_a_keeper_that_has_only_rebooted_does_not_wait_for_parcels_that_it_never_held():
+    assert offences(reboot_the_standby_under_a_backlog, CARRIED) == []
