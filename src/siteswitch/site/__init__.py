@@ -1,6 +1,7 @@
 """One site as a harness process sees it: its own stores, the other site's, and the journal."""
 
 import math
+from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import cached_property
@@ -13,6 +14,8 @@ from siteswitch.protocol.checked import Checked
 from siteswitch.protocol.election import Candidate, Mandate
 from siteswitch.protocol.journal import Lane
 from siteswitch.protocol.tips import Tips
+from siteswitch.protocol.versions import Version
+from siteswitch.runtime.stopwatch import Stopwatch
 from siteswitch.runtime.tasks import Tasks
 from siteswitch.site.auditors import Auditors
 from siteswitch.stores.connect import SiteStores
@@ -38,6 +41,8 @@ class Site:
     """When this process was last at work on a repair."""
     checked: dict[tuple[int, Lane, int], Checked] = field(default_factory=dict)
     """By cell, lane and slice, from this process's followers. It outlasts them, which stop for a failover."""
+    fetching: defaultdict[tuple[Version, int], Stopwatch] = field(default_factory=lambda: defaultdict(Stopwatch))
+    """By recovery and cell: for how long this process has fetched carried bodies for the report."""
     rests_until: float = -math.inf
     """This process's machine is starved, and another auditor has its duties."""
     trailed_at: float = -math.inf

@@ -8,6 +8,7 @@ from siteswitch.journal.log import Facts, Log
 from siteswitch.protocol.journal import Entry
 from siteswitch.protocol.messages.parcels import Parcel, for_its_row
 from siteswitch.protocol.versions import Version
+from siteswitch.runtime.batcher import fitting
 
 _PARCELS_IN_A_REPLY = 20
 
@@ -27,7 +28,8 @@ class MemoryShelf:
 
     async def get(self, versions: Sequence[Version], most_bytes: int, *, rows_only: bool = False) -> list[bytes | None]:
         found = (self.parcels.get(version) for version in versions[:_PARCELS_IN_A_REPLY])
-        return [for_its_row(sealed) if sealed and rows_only else sealed for sealed in found]
+        given = [for_its_row(sealed) if sealed and rows_only else sealed for sealed in found]
+        return given[: fitting([len(sealed or b"") for sealed in given], most_bytes)]
 
     async def erase(self, through: Version) -> None:
         erased = [version for version in self.parcels if version <= through]

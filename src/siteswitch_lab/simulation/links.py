@@ -23,6 +23,10 @@ _encode = msgpack.Encoder().encode
 _decoder: Callable[[Any], msgpack.Decoder[Any]] = functools.cache(msgpack.Decoder)
 
 
+class _OnAChannel(bytes):
+    """It has a connection of its own, so it holds up only other such messages."""
+
+
 class Links:
     def __init__(self, loop: VirtualLoop, dice: random.Random, round_trip_seconds: float) -> None:
         self._loop, self._random = loop, dice.random
@@ -34,9 +38,9 @@ class Links:
         self.disturbed_until: dict[str, float] = {}
         """For each place, when chance last took one of its messages, or when one that was held up arrives."""
         self.bytes_per_s = 0.0
-        """Unless it is 0, all calls from one place to another wait in one queue of this speed."""
+        """Unless it is 0, calls from one place to another queue at this speed, each channel's apart."""
         self.bytes_sent = Counter[tuple[str, str]]()
-        self._free_at: dict[tuple[str, str], float] = {}
+        self._free_at: dict[tuple[str, str, str], float] = {}
         self._held: list[Callable[[], None]] = []
         self._last_arrival: dict[tuple[Process, Process], float] = {}
 
@@ -50,7 +54,7 @@ class Links:
         seconds = _LOCAL_SECONDS * (1 + 3 * draw())
         if source.place != target.place:
             seconds += self._one_way_seconds * (1 + draw() / 10)
-            seconds += self._queue(source.place, target.place, sum(len(one) for one in args if isinstance(one, bytes)))
+            seconds += self.queue(source.place, target.place, sum(len(one) for one in args if type(one) is bytes))
         if self.roughness and (luck := draw() / self.roughness) < 3:
             late = seconds + 3 * draw() ** 3 if luck > 1 else 0
             if late:
@@ -63,18 +67,18 @@ class Links:
         arrival = self._last_arrival[pair] = max(loop.now + seconds, self._last_arrival.get(pair, 0) + 1e-7)
         loop.after(arrival - loop.now, target, deliver, *args)
 
-    def _queue(self, source: str, target: str, size: int) -> float:
+    def queue(self, source: str, target: str, size: int, channel: str = "") -> float:
         """The seconds until a message of that size has left."""
         self.bytes_sent[source, target] += size
         if not self.bytes_per_s:
             return 0
-        now = self._loop.now
-        self._free_at[source, target] = max(now, self._free_at.get((source, target), 0)) + size / self.bytes_per_s
-        return self._free_at[source, target] - now
+        now, queue = self._loop.now, (source, target, channel)
+        self._free_at[queue] = max(now, self._free_at.get(queue, 0)) + size / self.bytes_per_s
+        return self._free_at[queue] - now
 
     def is_crossing(self, one: str, other: str) -> bool:
         """Whether a thin link between these places has lately been delivering, either way."""
-        free_at = max(self._free_at.get(pair, -math.inf) for pair in ((one, other), (other, one)))
+        free_at = max(self._free_at.get((*pair, ""), -math.inf) for pair in ((one, other), (other, one)))
         return self._loop.now < free_at + 2 * self._one_way_seconds and (one, other) not in self.cuts
 
     def disturb(self, place: str, seconds: float) -> None:
@@ -122,7 +126,7 @@ class SimulatedNetwork:
         caller, listener, answer = loop.current, self.listeners[node], loop.create_future()
         if listener.process.alive:
             listener.open_calls[answer] = caller
-            body = _encode(message)
+            body = _OnAChannel(_encode(message)) if message.channel else _encode(message)
             self._links.send(caller, listener.process, self._arrive, listener, kind, body, caller, answer)
         else:
             self._links.send(listener.process, caller, resolve, answer, NotDelivered(f"{node}: it is not running"))
@@ -171,17 +175,29 @@ class SimulatedNetwork:
         resolve(answer, Unreachable(f"{node}: no answer in time"))
 
     def _arrive(self, listener: Listener, kind: Any, body: bytes, caller: Process, answer: asyncio.Future[Any]) -> None:
-        self._loop.create_task(self._serve(listener, _decoder(kind).decode(body), caller, answer))
+        self._loop.create_task(self._serve(listener, _decoder(kind).decode(body), len(body), caller, answer))
 
-    async def _serve(self, listener: Listener, call: Call[Any], caller: Process, answer: asyncio.Future[Any]) -> None:
+    async def _cross_channel(self, channel: str, source: Process, target: Process, size: int) -> None:
+        is_far = source.place != target.place
+        if is_far and (wait_s := self._links.queue(source.place, target.place, size, channel)):
+            await asyncio.sleep(wait_s)
+
+    async def _serve(
+        self, listener: Listener, call: Call[Any], size: int, caller: Process, answer: asyncio.Future[Any]
+    ) -> None:
         reply: bytes | Exception
         listener.serving.add(answer)
         try:
             if call.channel and caller.place != listener.process.place and (lag := self.lag_seconds(call.channel)):
                 await asyncio.sleep(lag)
+            if call.channel:
+                await self._cross_channel(call.channel, caller, listener.process, size)
             if listener.handler is None:
                 raise Unreachable("it is starting")
             reply = _encode(await listener.handler(call))
+            if call.channel:
+                await self._cross_channel(call.channel, listener.process, caller, len(reply))
+                reply = _OnAChannel(reply)
         except Exception as error:
             self._events.crashed(error)
             reply = failure_from(listener.process.name, describe_failure(error))

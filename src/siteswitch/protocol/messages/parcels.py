@@ -7,7 +7,8 @@ from siteswitch.protocol.messages import Call
 from siteswitch.protocol.versions import Version
 
 Parcel = tuple[Version, bytes]
-_CHANNEL = "parcels"
+_CHANNEL, _ROWS_CHANNEL = "parcels", "parcel-rows"
+"""A failover's writes wait for the rows, so those must not queue behind bodies."""
 _IN_TWO, _LENGTH_BYTES = b"row,body", 4
 """Any other parcel begins with a random nonce."""
 
@@ -73,10 +74,12 @@ class Keep(Call[list[str]]):
     parcels: list[Parcel]
     pass_on: bool = False
     """To the other keepers of its place."""
+    connects_for_rows: bool = False
+    """It has no parcels, and only opens the connection on which rows are fetched."""
 
     @property
     def channel(self) -> str:
-        return _CHANNEL
+        return _ROWS_CHANNEL if self.connects_for_rows else _CHANNEL
 
 
 class Kept(Struct, array_like=True):
@@ -97,4 +100,4 @@ class FetchParcels(Call[Kept]):
 
     @property
     def channel(self) -> str:
-        return _CHANNEL
+        return _ROWS_CHANNEL if self.rows_only else _CHANNEL

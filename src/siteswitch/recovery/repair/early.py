@@ -12,7 +12,7 @@ from siteswitch.config import BodyStore
 from siteswitch.protocol.cases import newest_by_key
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.operations import Operation
-from siteswitch.recovery.repair.bulk import source_for
+from siteswitch.recovery.repair.bulk import source_for, take_arriving
 from siteswitch.replication.restore import restore_bodies
 from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import ANY_NUMBER, Batcher
@@ -96,4 +96,5 @@ class ReadRepair:
             return []
         source = source_for(site, cell, await self._survivors[cell.index].stores())
         flawed = await restore_bodies(source, site.stores, cell, heads, on_failure=lambda *_: None)
-        return [head.key for head in heads if head.version not in flawed]
+        arrived = await take_arriving(site, cell, (head for head in heads if head.version in flawed))
+        return [head.key for head in heads if head.version not in flawed or head.version in arrived]

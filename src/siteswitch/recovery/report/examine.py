@@ -13,7 +13,7 @@ from siteswitch.protocol.keys import Head, Key
 from siteswitch.protocol.lost_writes import Dossier, is_moot, is_outdated, newest_by_epoch
 from siteswitch.protocol.versions import Version
 from siteswitch.recovery.report.actions import with_actions
-from siteswitch.recovery.report.carried import restore_flawed
+from siteswitch.recovery.report.carried import fetching_left_s, restore_flawed
 from siteswitch.recovery.report.listed import lacking_listed
 from siteswitch.recovery.report.window import Window
 from siteswitch.replication.bodies import intents_of, missing_bodies
@@ -23,6 +23,8 @@ from siteswitch.runtime.tasks import together
 from siteswitch.site import Site, links
 from siteswitch.site.wholeness import SAMPLE, Flaw, by_sample, flaws, verified
 from siteswitch.stores.base import Bodies, Rows
+
+_ARRIVING = "its body was still arriving from the keepers"
 
 
 def _findings_for(
@@ -138,6 +140,7 @@ async def examine(site: Site, operation: str, window: Window, keys: list[Key]) -
             newest[key] = lost[key][0].intent
     faults: dict[Key, set[Store]] = {key: {"rows"} for key in lost}
     unsettled = {key for key, lines in known.items() if any(line.state == "open" for line in lines)}
+    arriving = set[Version]()
 
     async def check_bodies(store: BodyStore) -> None:
         intents = [intent for intent in newest.values() if intent.body and intent.body.store == store]
@@ -160,6 +163,8 @@ async def examine(site: Site, operation: str, window: Window, keys: list[Key]) -
         flawed = {version: flaw for part in await together(reads) for version, flaw in part.items()}
         for version in await restore_flawed(site, cell, store, carried, flawed):
             del flawed[version]
+        left = [put.version for put in carried if put.version in flawed]
+        arriving.update(left if left and fetching_left_s(site, cell) <= 0 else ())
         # A report may end long after writes have opened, and a delete since then has removed the bytes by rights.
         now = await stores.heads(intent.key for intent in intents if intent.version in flawed)
         for intent in intents:
@@ -182,5 +187,8 @@ async def examine(site: Site, operation: str, window: Window, keys: list[Key]) -
     for key, intent in newest.items():
         findings += _findings_for(operation, intent, lost.get(key, ()), faults.get(key, ()), notes.get(key))
     findings += [Finding(operation, i.key, i.version, "dangling", (i.body.store,)) for i in behind if i.body]
+    findings = [
+        replace(f, note=_ARRIVING) if f.finding == "dangling" and f.version in arriving else f for f in findings
+    ]
     writes = [*newest.values(), *behind, *(loss.intent for losses in lost.values() for loss in losses)]
     return await with_actions(stores.shard(keys[0]), findings, writes)

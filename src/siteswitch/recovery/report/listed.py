@@ -14,8 +14,9 @@ from siteswitch.protocol.journal import Carriage
 from siteswitch.protocol.keys import Head
 from siteswitch.protocol.messages.recovery import LookAtListed
 from siteswitch.protocol.versions import Version
+from siteswitch.recovery.report.carried import restore_in_time
 from siteswitch.replication.bodies import intents_of
-from siteswitch.replication.parcels import carries, restore
+from siteswitch.replication.parcels import carries
 from siteswitch.runtime.batcher import Batcher
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.tasks import together
@@ -52,7 +53,7 @@ async def _look(site: Site, heads: Sequence[Head]) -> set[Version]:
     restored = set[Version]()
     for store in cell.bodies:
         puts = intents_of((head for head in heads if head.version in lacking), store)
-        restored |= await restore(site, cell, store, (replace(put, carriage=Carriage.SENT) for put in puts))
+        restored |= await restore_in_time(site, cell, store, [replace(put, carriage=Carriage.SENT) for put in puts])
     return lacking - restored | await unservable(site.stores, [head for head in heads if head.version in restored])
 
 

@@ -10,6 +10,8 @@ from siteswitch.config import BodyStore
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.journal import LATE_CELLS_S, Carriage, Intent, Loss, PendingFailover
 from siteswitch.protocol.keys import Key
+from siteswitch.protocol.ledger import BrokenChain, Ledger
+from siteswitch.protocol.messages.keepers import Read
 from siteswitch.protocol.messages.recovery import Share
 from siteswitch.protocol.versions import Version, epoch_of, sequence_of
 from siteswitch.runtime import clock
@@ -21,6 +23,7 @@ from siteswitch.site.losses import pages_of_losses
 PAGE = 1_500
 _PACE_S = 0.02
 _BETWEEN_PAUSES = 250
+_LEAST_READ = 10
 _VERSIONS_PER_PASS = 220_000
 """Bounds memory: a longer window is read several times, for a share of the keys each time."""
 
@@ -107,6 +110,27 @@ def passes(since: Version, opened: Version, share: Share) -> int:
     )
 
 
+async def _extend_back(site: Site, share: Share, window: Window, since: Version, end: Version) -> None:
+    """A promotion may begin a little below the window. Only that much more is read, and its outcomes up to `end`."""
+    journal = site.journal
+    ledger = Ledger(max(since, min((tip.start for tip in journal.tips.values()), default=0)), share.whole_cell)
+    through = ledger.read
+    while through < window.since and ledger.read < end:
+        limit = min(abs(window.since - ledger.read) + _LEAST_READ, PAGE)
+        page = await journal.read(Read(ledger.read, wait_s=0.5, limit=limit, cells=ledger.cells))
+        try:
+            through = (batch := ledger.feed(page.entries)).through
+        except BrokenChain as error:
+            raise Unreachable("a later epoch has voided what was read") from error
+        for intent in batch.committed:
+            if intent.version <= window.since and share.has(intent.key):
+                window.add_write(intent)
+        for loss in batch.losses:
+            if loss.intent.version <= window.since and share.has(loss.intent.key):
+                window.add_loss(loss)
+    window.since = since
+
+
 async def read_window(
     site: Site,
     share: Share,
@@ -141,11 +165,11 @@ async def read_window(
             if not now.waiting or clock.now() >= late_at:
                 break
     if now.since < since:
-        return await read_window(site, share, now, now.since, on_write)
+        await _extend_back(site, share, window, now.since, ledger.read)
     # An earlier failover's report may never have been finished, or may be only at the site that is now lost.
     # And the journal has none of the rows that this site's own promotion has just voided.
     rows = site.stores.rows[share.cell]
-    for above, below in [(0, since + 1), *await rows.voids()]:
+    for above, below in [(0, window.since + 1), *await rows.voids()]:
         async for losses in pages_of_losses(rows, PAGE, after=above, below=below, unreleased=True):
             for loss in losses:
                 if share.has(loss.intent.key):
