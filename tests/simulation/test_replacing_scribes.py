@@ -8,6 +8,7 @@ import pytest
 
 from siteswitch.protocol.operations import Failover
 from siteswitch.scribe import office
+from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.clients import FILES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
@@ -111,3 +112,27 @@ async def fail_over_beside_a_slow_scribe(wait_s, world, clients, faults, operato
 @pytest.mark.parametrize("wait_s", [3, 3.25])
 def test_a_failover_passes_over_a_slow_scribe(wait_s):
     assert run_script(partial(fail_over_beside_a_slow_scribe, wait_s), SPARE).offences == []
+
+
+async def lose_the_database(cut_off, in_office, world, clients, faults, operator):
+    async def refuse(label):
+        if label.startswith("rows.") and world.loop.current.name in cut_off:
+            raise StoreError("no route to it")
+
+    await asyncio.sleep(6)
+    epoch, world.storage.weather.hold = world.state().epoch, refuse
+    await asyncio.sleep(25)
+    assert world.state().scribe == in_office
+    world.storage.weather.hold = None
+    await asyncio.sleep(12)
+    assert world.state().scribe == in_office
+    assert (world.state().epoch == epoch) == (in_office == "east-scribe-0")
+
+
+@pytest.mark.parametrize(
+    ("cut_off", "in_office"),
+    [(["east-scribe-0"], "east-scribe-1"), (["east-scribe-0", "east-scribe-1"], "east-scribe-0")],
+    ids=["one", "both"],
+)
+def test_one_that_cannot_reach_its_database_gives_way_only_to_a_spare_that_can(cut_off, in_office):
+    assert run_script(partial(lose_the_database, cut_off, in_office), SPARE).offences == []

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import random
 from dataclasses import replace
 from functools import partial
 
@@ -12,11 +13,15 @@ from test_carried import CARRYING, offences
 from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.messages.keepers import Append
 from siteswitch.protocol.messages.scribes import Intend
+from siteswitch.protocol.operations import Failover, Rejoin
+from siteswitch.recovery.report import carried
 from siteswitch.scribe import term
 from siteswitch.scribe.followers import Follower
+from siteswitch_lab.simulation.clients import Change
+from siteswitch_lab.simulation.layout import ALL
 
 SCRIBE, WITNESS = "east-scribe-0", "witness-keeper-0"
-THIN_BYTES_PER_S, INTENT_BYTES = 100_000, 10_000
+THIN_BYTES_PER_S, INTENT_BYTES, FILE_BYTES = 200_000, 10_000, 200_000
 
 
 async def burst(count, scene):
@@ -32,7 +37,7 @@ async def burst(count, scene):
         links.bytes_per_s = 0
 
 
-@pytest.mark.parametrize("count", [50, 500])
+@pytest.mark.parametrize("count", [100, 1000])
 def test_writes_come_back_once_a_burst_has_crossed(count):
     assert offences(partial(burst, count)) == []
 
@@ -40,7 +45,7 @@ def test_writes_come_back_once_a_burst_has_crossed(count):
 def test_they_do_not_if_a_call_is_given_up_by_the_clock(monkeypatch):
     monkeypatch.setattr(term, "WHILE_ALIVE_S", 2.0)
     with pytest.raises(AssertionError):
-        offences(partial(burst, 50))
+        offences(partial(burst, 100))
 
 
 async def answer_from_a_lost_disk(scene):
@@ -74,3 +79,63 @@ def test_a_late_answer_makes_nothing_safe_since_its_disk_may_be_gone(monkeypatch
     monkeypatch.setattr(Follower, "counts", lambda *_: True)
     with pytest.raises(AssertionError):
         offences(answer_from_a_lost_disk, replace(CARRYING, carry_bytes=0))
+
+
+class Photograph(Change):
+    @property
+    def body(self):
+        return random.Random(self.number).randbytes(FILE_BYTES)
+
+
+async def fail_over_behind(count, scene):
+    """The standby has been away, so only the witness has the files. They take `count` seconds to cross."""
+    world, links, faults, clients = scene.world, scene.world.links, scene.faults, scene.clients
+    scene.operator.repairs_at_once, keys = True, [("media", f"Photograph-{n}") for n in range(count)]
+    with faults.isolated("west"), faults.lagging("rows", 1000), faults.lagging("blobs", 1000):
+        await asyncio.sleep(4)
+        for key in keys:
+            assert (await clients.write(Photograph(clients.new_put(key).number, key), "east")).carried
+        scene.ending.enter_context(faults.stopped("east"))
+        links.bytes_per_s, before = THIN_BYTES_PER_S, links.bytes_sent["witness", "west"]
+    await asyncio.sleep(4)
+    failover = await scene.operator.order(Failover("west"), 300)
+    assert (failover.outcome, failover.complete) == ("done", True), failover.reason
+    assert failover.writes_open_seconds < 20 and failover.seconds < 60
+    lines = [line for line in world.storage.sites["west"].findings() if line.finding != "stale"]
+    assert all("still arriving" in line.note for line in lines) and bool(lines) == (count > 50)
+    await asyncio.sleep(1.2 * count)
+    assert {(await clients.read(key, "west")).outcome for key in keys} == {"found"}
+    assert not [line for line in world.storage.sites["west"].findings() if line.state == "open"]
+    assert links.bytes_sent["witness", "west"] - before < 1.25 * count * FILE_BYTES + 10_000_000  # Some is cut off.
+    before = links.bytes_sent["west", "east"]
+    scene.ending.close()
+    await asyncio.sleep(15)  # Its keeper fetches the entries that it has missed.
+    rejoin = await scene.operator.order(Rejoin("east"), 300)
+    assert rejoin.outcome == "done", rejoin.reason
+    assert links.bytes_sent["west", "east"] - before < 3_000_000
+    links.bytes_per_s = 0
+
+
+@pytest.mark.parametrize("count", [8, 80])
+def test_a_failover_opens_and_reports_in_time_whatever_the_keepers_hold(count, monkeypatch):
+    monkeypatch.setattr(carried, "_FETCHING_S", 20)
+    found = offences(partial(fail_over_behind, count), replace(CARRYING, carry_bytes=ALL))
+    # The judge takes any line of a carried put for an offence. The script has checked that these are still arriving.
+    assert [offence for offence in found if count < 50 or not offence[1].endswith("and yet lacked its body")] == []
+
+
+async def ask_while_nothing_is_safe(scene):
+    async def delay(node, message, real):
+        await asyncio.sleep(0 if node.startswith("east") else 3)
+        return await real()
+
+    scene.intercept(Append, delay)
+    await asyncio.sleep(6)
+    assert (await scene.status()).writes == "down"
+    scene.ending.close()
+    await asyncio.sleep(4)
+    assert (await scene.status()).writes == "up"
+
+
+def test_status_says_that_writes_are_down_while_the_scribe_makes_nothing_safe():
+    assert offences(ask_while_nothing_is_safe) == []

@@ -20,6 +20,7 @@ from siteswitch.guard.write.writes import Writer
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol import readiness
 from siteswitch.protocol.cases import Problem
+from siteswitch.protocol.messages.auditors import Troubles
 from siteswitch.protocol.messages.readiness import CheckIn, Process
 from siteswitch.protocol.readiness import Use
 from siteswitch.protocol.ways_in import WaysIn, joined
@@ -169,6 +170,10 @@ class Health:
                 await self._writer.admission.expect()
             except GuardError as error:
                 raise Unreachable(str(error)) from error
+            if (state := self._holder.state) and self._site.config.adopt.tables:
+                for trouble in await self._site.network.call(state.scribe, Troubles(), LIMIT_S):
+                    if trouble.stops_writes:
+                        raise Unreachable(trouble.why)
 
         return await attempt(f"{self._site.name} {_SCRIBE}", "write", ask())
 

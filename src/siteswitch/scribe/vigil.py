@@ -11,6 +11,7 @@ from siteswitch.network.calls import NotDelivered
 from siteswitch.protocol import quorum
 from siteswitch.protocol.messages.auditors import Ping
 from siteswitch.runtime import clock
+from siteswitch.scribe.fences import Reach
 from siteswitch.site import Site
 
 TICK_S = 0.1
@@ -21,7 +22,8 @@ _SETTLING_IN_S = 5.0
 
 
 class Vigil:
-    def __init__(self, site: Site, name: str) -> None:
+    def __init__(self, site: Site, name: str, reach: Reach) -> None:
+        self._reach = reach
         self._site, self._name, self._journal = site, name, site.journal
         self._epoch, self._epoch_began = 0, 0.0
         self._ping: asyncio.Task[Any] | None = None
@@ -36,6 +38,7 @@ class Vigil:
         if (state := journal.state).epoch != self._epoch:
             self._epoch, self._epoch_began, self._ping = state.epoch, clock.now(), None
             self._silent, self._refused, self._missed_at = 0, 0, {}
+            self._reach.hear(())
         if state.scribe == self._name or state.scribe not in site.config.places[site.name].scribes:
             return
         if ping := self._ping:
@@ -45,6 +48,8 @@ class Vigil:
             if failure:
                 journal.rest.stir()
                 site.tasks.spawn(journal.survey())
+            else:
+                self._reach.hear(ping.result())
         if not ping or ping.done():
             self._ping = site.tasks.spawn(site.network.call(state.scribe, Ping(), 2 * site.config.detection_seconds))
 
@@ -63,6 +68,8 @@ class Vigil:
         now, state = clock.now(), self._journal.state
         self._missed_at |= {keeper: now for keeper, tip in self._journal.tips.items() if tip.silent_s > _UNHEARD_S}
         missing = {keeper for keeper, at in self._missed_at.items() if now - at < _LATELY_S}
+        if state.epoch == self._epoch and self._reach.would_do_better:
+            return True
         if state.epoch != self._epoch or not quorum.is_quorum(self._journal.roster, state.voters, missing):
             return False
         # A failover keeps its scribe busy, and would have to begin again under another.

@@ -77,6 +77,7 @@ class Survey:
         self._nodes = {node: Latest(tasks, partial(self._describe, node)) for node in config.node_names()}
         self._answers = {of: Latest(tasks, partial(self.ask, of, "routine")) for of in config.sites}
         self._lost_journal = Latest(tasks, partial(lost_journal, site))
+        self._troubles = Latest(tasks, self._ask_the_scribe)
         self._unlike_tables = Latest(tasks, self._compare_tables)
         self._parts = {of: list(parts_of(site.stores_of(of)).values()) for of in config.sites}
         self._unprotected: dict[tuple[str, str], list[str]] = {}
@@ -97,6 +98,7 @@ class Survey:
         """Asks again wherever the last answer is old."""
         await self._lost_journal.get(_STORES_S)
         await self._unlike_tables.get(_NODES_S, wait_s)
+        await self._troubles.get(_NODES_S, wait_s if self._troubles.value else 0)
         for latest in self._nodes.values():
             await latest.get(_NODES_S, wait_s)
         for answers in self._answers.values():
@@ -115,12 +117,23 @@ class Survey:
                 *(self._nodes[node].get(0, _BRIEF_S / 3) for node in self._roles(of) if node in self.silent()),
                 latest.get(0, _BRIEF_S if self._probers(of) else 0, _FIRST_S),
                 self._unlike_tables.get(0, _BRIEF_S if self._unlike_tables.value else 0),
+                self._troubles.get(0, _BRIEF_S if self._troubles.value else 0),
             )
         return self._judge(of, self._routine(of))
 
     def _routine(self, of: str) -> Answers | None:
         answers = self._answers[of].value
         return answers and Answers(_without_flaws(answers.problems, self._unlike_tables.value or []))
+
+    async def _ask_the_scribe(self) -> list[Problem]:
+        """Only it can tell that it records no write, though it answers and so do the keepers and the stores."""
+        with contextlib.suppress(Unreachable):
+            state = self._site.journal.state
+            troubles = await self._site.network.call(state.scribe, Troubles(), ANSWER_S)
+            fix = "Mend its link, or wait for the link to empty. A spare scribe takes over if it can do better."
+            whys = (f"{state.scribe} takes no writes, since {one.why}." for one in troubles if one.stops_writes)
+            return [Problem(state.writer, why, fix, "outage") for why in whys]
+        return []
 
     async def _compare_tables(self) -> list[Problem]:
         """As a switch would find them. While a site cannot say, which is a problem already, the last word stands."""
@@ -225,7 +238,10 @@ class Survey:
         state = self._state()
         peer = self._site.config.peer_of(of)
         own = readiness.of_machines(process for process in self.processes() if process.place != peer)
-        return readiness.verdict([*self._all(of, answers), *own], writer=bool(state and state.writer == of))
+        found, is_writer = [*self._all(of, answers), *own], bool(state and state.writer == of)
+        if is_writer and all(problem.severity != "outage" for problem in found):  # Any other would be their cause.
+            found += (problem for problem in self._troubles.value or () if problem.where == of)
+        return readiness.verdict(found, writer=is_writer)
 
     def _all(self, of: str, answers: Answers | None) -> Iterator[Problem]:
         """The witness's problems are shown with each site's."""

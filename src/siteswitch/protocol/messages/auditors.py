@@ -52,7 +52,8 @@ class Trouble(Struct):
     why: str
     is_failing: bool = False
     """The lane's work fails, and is not only slow."""
+    stops_writes: bool = False
 
 
 class Troubles(Call[list[Trouble]]):
-    """Asks an auditor why each of its lanes that stands still does so, or a scribe why a shard is not promoted."""
+    """Asks an auditor why each of its lanes that stands still does so, or a scribe what is in its way."""
