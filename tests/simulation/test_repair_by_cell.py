@@ -143,3 +143,19 @@ async def count_what_a_failover_decodes(world, clients, faults, operator):
 
 def test_an_auditor_decodes_each_write_once_to_follow_promote_and_report_all_its_cells():
     assert run_script(count_what_a_failover_decodes, Layout(shards=SHARDS), 0).offences == []
+
+
+async def rejoin_through_one_timeout(site, after_s, world, clients, faults, operator):
+    await lose_every_key(clients, faults, operator)
+    with faults.lagging("blobs", 35):
+        rejoin = asyncio.create_task(operator.order(Rejoin("east"), 400))
+        await asyncio.sleep(after_s)
+        with faults.hung(database(world, site, 1)):
+            await asyncio.sleep(14)
+        assert (await rejoin).outcome == "done"
+    assert not still_open(world)
+
+
+@pytest.mark.parametrize(("site", "after_s"), [("west", 0), ("west", 0.5), ("east", 0.5)])
+def test_a_shard_that_has_timed_out_is_asked_again(site, after_s):
+    assert run_script(partial(rejoin_through_one_timeout, site, after_s), Layout(shards=SHARDS)).offences == []

@@ -23,6 +23,8 @@ from siteswitch.runtime.tasks import together
 
 _EVICTED_S = 3.0
 _KEEPERS_S = 1.0
+_TRIES = 3
+"""A database that fails whenever it is given work must not keep the operation going for ever."""
 
 
 async def reconcile(
@@ -47,14 +49,17 @@ async def reconcile(
     if order.give_up_on and not order.dry_run:
         run.step("verify the stores")
         await verify_now(site)
-    repairs.peer_cells = set() if gone else await usable_cells(run, standings)
-    if order.dry_run:
-        return await _rehearse(run, order, repairs, gone=gone)
-    heard_all = bool(recovering.retained_at and repairs.peer_cells) and await _every_place_votes(run)
-    await repairs.repair_all(give_up=bool(order.give_up_on))
-    repairs.owed |= bool(state.uncovered and repairs.peer_cells)
-    behind = await _hand_over(run, repairs) if repairs.owed or (repairs.peer_cells and repairs.operations) else ""
-    ended = await _sum_up(run, order, repairs, state.operation, behind)
+    for tries_left in reversed(range(1 if order.give_up_on else _TRIES)):  # A store that is back is unverified.
+        repairs.peer_cells = set() if gone else await usable_cells(run, standings)
+        if order.dry_run:
+            return await _rehearse(run, order, repairs, gone=gone)
+        heard_all = bool(recovering.retained_at and repairs.peer_cells) and await _every_place_votes(run)
+        await repairs.repair_all(give_up=bool(order.give_up_on))
+        repairs.owed |= bool(state.uncovered and repairs.peer_cells)
+        behind = await _hand_over(run, repairs) if repairs.owed or (repairs.peer_cells and repairs.operations) else ""
+        ended = await _sum_up(run, order, repairs, state.operation, behind)
+        if ended.outcome == "done" or not (tries_left and await _has_a_cell_come_back(run, repairs, standings)):
+            break
     if run.operation.counts.get("conflict") and repairs.peer_cells and await serves_deleted_rows(site, state):
         ended = await _withhold_late(run, order, repairs, state)
     if order.give_up_on and (lost := run.operation.counts.get("given_up")):
@@ -85,6 +90,12 @@ async def _every_place_votes(run: Run) -> bool:
     journal = run.site.journal
     tips = await journal.ask(Peek(), _KEEPERS_S, lambda tips: quorum.is_every_place(journal.places, voting(tips)))
     return quorum.is_every_place(journal.places, voting(tips))
+
+
+async def _has_a_cell_come_back(run: Run, repairs: Repairs, standings: tuple[str, ...]) -> bool:
+    """An outcome gives the state now, and not a fault that has passed."""
+    is_partial = 0 < len(repairs.peer_cells) < len(run.site.stores.cells)
+    return await repairs.has_any_come_back() or (is_partial and await usable_cells(run, standings) > repairs.peer_cells)
 
 
 async def _withhold_late(run: Run, order: operations.Reconcile, repairs: Repairs, state: State) -> Ended:

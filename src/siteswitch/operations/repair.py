@@ -1,6 +1,7 @@
 """Has each cell's auditor go over its open findings, and adds up what they say. No cell waits for another's stores."""
 
 import asyncio
+import contextlib
 from collections import Counter
 from collections.abc import Collection, Iterable
 from functools import partial
@@ -14,7 +15,7 @@ from siteswitch.protocol.versions import Version
 from siteswitch.recovery.losses.accounts import expect_whole, list_losses
 from siteswitch.recovery.worker import Workers
 from siteswitch.runtime.faults import FAULTS, in_plain_words
-from siteswitch.runtime.retry import persist
+from siteswitch.runtime.retry import Headway, persist
 from siteswitch.runtime.tasks import together
 from siteswitch.stores.base import Casebook
 from siteswitch.stores.cell import Cell
@@ -44,6 +45,7 @@ class Repairs:
         """No finding was open when the journal had come this far, and none has been seen since."""
         self.passed_over = dict.fromkeys(unreported, "its part of the failover's report is not finished")
         """This site's cells that cannot be repaired now, and why."""
+        self._unreported = dict(self.passed_over)
         self.peer_cells: set[int] = set()
         """The cells for which the other site can be asked."""
         self.unlisted: dict[int, str] = {}
@@ -94,8 +96,20 @@ class Repairs:
                 self.passed_over[cell] = in_plain_words(error)
         return states
 
+    async def has_any_come_back(self) -> bool:
+        """Of the cells that were passed over for a fault. It waits a little for them."""
+
+        async def answers(cell: int) -> bool:
+            with contextlib.suppress(*FAULTS):
+                await Headway().step(self._site.stores.cells[cell].findings.counts)
+                return True
+            return False
+
+        return any(await together(map(answers, sorted(self.passed_over.keys() - self._unreported.keys()))))
+
     async def repair_all(self, *, give_up: bool = False, only_with_peer: bool = False) -> None:
         """Go on until a pass ends no finding, since one key may wait for another that it lists."""
+        self.passed_over = dict(self._unreported)  # A fault says nothing of how a cell is now.
         self._to_list = set(range(len(self._site.stores.cells))) - self.passed_over.keys()
         if give_up:  # Any row may list a key whose loss another cell has yet to list.
             await together(map(self._list, self._site.stores.cells))

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass, field
@@ -16,8 +17,8 @@ from siteswitch.protocol.messages.scrubbing import Coverage, Scrub, WalkName
 from siteswitch.protocol.transactions import is_row
 from siteswitch.recovery.repair.means import Means, repair_writer
 from siteswitch.recovery.repair.page import repair_keys
+from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
-from siteswitch.runtime.retry import persist
 from siteswitch.runtime.tasks import regardless
 from siteswitch.scrub.pace import GENTLE, URGENT, give_way
 from siteswitch.site import Site
@@ -29,6 +30,7 @@ _FINISHED = "finished"
 _STEP_S = 24 * 3600.0
 """A listing is one step, and takes minutes. The network itself notices an auditor that has died."""
 _RETRY_S = 30
+_FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.05, 2.0
 _PAGE = 1000
 _LEAST_REST_S, _MOST_REST_S = 30, 3600
 
@@ -45,7 +47,9 @@ class Walks:
     keys: int = 0
     found: Counter[str] = field(default_factory=Counter)
     _sound: int = field(default=0, init=False)
-    """The walks that are under way, less those whose step has failed."""
+    """The walks that are under way, less those whose step has been failing for long."""
+    _retried_at: list[float] = field(default_factory=list, init=False)
+    """When each try that is under way began, of those others."""
 
     def total(self, of: str) -> int:
         """How many bodies were `unread`, or were compared in one of the ways in `Coverage`, under any controller."""
@@ -67,19 +71,38 @@ class Walks:
         ]
 
     async def _step(self, ask: Callable[[], Awaitable[Coverage]]) -> Coverage:
-        """It is tried while any other walk is sound, since a walk that raised would wait until all had ended."""
-        with contextlib.suppress(*FAULTS):
-            return await ask()
+        """It is tried while any other walk goes on, since a walk that raised would wait until all had ended."""
+        deadline, pause_s = math.inf, _FIRST_PAUSE_S
+        while clock.now() < deadline:
+            with contextlib.suppress(*FAULTS):
+                return await ask()
+            deadline = min(deadline, clock.now() + _RETRY_S)
+            await asyncio.sleep(pause_s)
+            pause_s = min(2 * pause_s, _LONGEST_PAUSE_S)
         self._sound -= 1
         try:
             while True:
                 try:
-                    return await persist(ask, _RETRY_S)
+                    return await self._retry(ask)
                 except FAULTS:
-                    if not self._sound:
+                    if not await self._does_another_go_on():
                         raise
+                await asyncio.sleep(_LONGEST_PAUSE_S)
         finally:
             self._sound += 1
+
+    async def _retry(self, ask: Callable[[], Awaitable[Coverage]]) -> Coverage:
+        self._retried_at.append(began := clock.now())
+        try:
+            return await ask()
+        finally:
+            self._retried_at.remove(began)
+
+    async def _does_another_go_on(self) -> bool:
+        """Another's retry is waited for until it fails, succeeds, or has lasted longer than a failure takes."""
+        while not self._sound and self._retried_at and clock.now() - self._retried_at[0] < _RETRY_S:
+            await asyncio.sleep(_FIRST_PAUSE_S)
+        return bool(self._sound or self._retried_at)
 
     async def _walk(self, place: str, call: Scrub) -> None:
         self._sound += 1
