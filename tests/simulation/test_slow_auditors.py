@@ -4,8 +4,10 @@ import asyncio
 from functools import partial
 
 import pytest
+from steps import FILE, write
 
 from siteswitch.protocol.operations import Failover, Switch
+from siteswitch.replication.trust import body_stores
 from siteswitch.runtime import clock
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
@@ -96,3 +98,43 @@ async def on_starved_machines(shares, resting, world, clients, faults, operator)
 @pytest.mark.parametrize(("shares", "resting"), [([0.7, 0.1, 0.1], [0]), ([0.7, 0.5, 0.7], [])])
 def test_a_starved_auditor_leaves_its_work_only_to_a_healthy_one_and_only_while_that_answers(shares, resting):
     assert run_script(partial(on_starved_machines, shares, resting), CELLS).offences == []
+
+
+async def watch_twice(world, clients, faults, operator):
+    """The two cannot hear each other, so both watch the store. One's writes of the watermark land late."""
+    doubted, send = [], world.links.send
+    body_stores.doubt_cell = lambda site, cell: asyncio.sleep(0, doubted.append(cell))  # It has a process of its own.
+
+    def deaf(source, target, *rest):
+        if {source.name, target.name} != {"east-auditor-0", "east-auditor-1"}:
+            send(source, target, *rest)
+
+    async def wait(label):
+        if world.loop.current.name == "east-auditor-0" and label == "blobs.set_beacon":
+            await asyncio.sleep(1.5)
+
+    world.links.send, world.storage.weather.hold = deaf, wait
+    for _ in range(40):
+        await write(clients, FILE)
+        await asyncio.sleep(0.5)
+    world.links.send, world.storage.weather.hold = send, None
+    assert not doubted
+
+
+def test_one_auditors_late_watermark_is_not_taken_for_a_restore():
+    assert run_script(watch_twice, Layout(auditors=2)).offences == []
+
+
+async def leave_the_duties(world, clients, faults, operator):
+    await asyncio.sleep(3)
+    auditor, crawling = world.services["west-auditor-0"], asyncio.create_task(crawl(world, "west-auditor-0"))
+    await asyncio.sleep(6)
+    assert not auditor._running
+    crawling.cancel()
+    await asyncio.sleep(3)
+    assert auditor._running
+
+
+def test_it_leaves_its_duties_to_the_next_until_it_is_well(monkeypatch):
+    monkeypatch.setattr(clock, "processor_s", lambda: 0)
+    assert run_script(leave_the_duties, Layout(auditors=2)).offences == []

@@ -91,12 +91,12 @@ def test_status_and_a_switch_know_of_it_until_it_is_repaired():
 async def restore_a_backup(world, clients, faults, operator):
     await written(clients, FILES)
     blobs = world.storage.sites["west"].bodies["blobs"]
-    beacon, objects = await blobs.beacon("-shard-1"), await written(clients, many("blobs"))
+    beacons, objects = dict(blobs._beacons), await written(clients, many("blobs"))
     current = await blobs.beacon("-shard-1")
     while await blobs.beacon("-shard-1") == current:  # So that the alarms come a second before the next look at it.
         await asyncio.sleep(0.01)
     blobs.lose(objects)
-    await blobs.set_beacon(beacon, "-shard-1")
+    blobs._beacons = beacons
     alarm = world.services["west-auditor-0"].handle(Suspect([key for key, _ in objects]))
     await world.ask("west-auditor-0", alarm, 5)
     await asyncio.sleep(5)

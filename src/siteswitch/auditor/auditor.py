@@ -151,7 +151,9 @@ class Auditor:
         self._account = Account(site)
         self._listers = [CellListers(site, cell.index) for cell in site.stores.cells]
         self._lanes: list[Follower] = []
-        self._watches = [{s: body_stores.BodyWatch(site, cell, s) for s in cell.bodies} for cell in site.stores.cells]
+        self._watches = [
+            {s: body_stores.BodyWatch(site, cell, s, self._place) for s in cell.bodies} for cell in site.stores.cells
+        ]
         self._duties: list[list[_Duty]] = [[] for _ in everyone]
         """By auditor."""
         for turn, duty in self._all_duties():

@@ -49,7 +49,8 @@ class _Relief:
                 self._rests_until = clock.now() + _REST_S
         if (resting or self.stalls.has_stalled) and await ask(Ping(), _ANSWER_S, bool, self._others):
             self._relieved_until = clock.now() + _RELIEVED_S
-            self._site.rests_until = min(self._relieved_until, self._rests_until)
+        # Its duties have gone with its calls, and what it did of them would only land late.
+        self._site.rests_until = self._relieved_until if self.declines else -math.inf
 
 
 def declining(handler: Handler, site: Site, name: str) -> Handler:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import random
 
 from siteswitch.config import BodyStore
@@ -30,6 +31,8 @@ from siteswitch.stores.cell import Cell
 
 log = logging.getLogger(__name__)
 WATCH_S = 1.0
+_ECHO_LASTS_S = 30.0
+"""No store is found damaged, copied in full and restored to a backup from amid that copy so soon."""
 
 
 async def _tokens(cell: Cell, store: BodyStore) -> tuple[int, int]:
@@ -71,15 +74,18 @@ class BodyWatch:
     other nodes answer while one is silent.
     """
 
-    def __init__(self, site: Site, cell: Cell, store: BodyStore) -> None:
+    def __init__(self, site: Site, cell: Cell, store: BodyStore, auditor: int) -> None:
+        """`auditor` is this one's number at its site."""
         self._site, self._cell, self._store = site, cell, store
+        self._echo_name = f"{beacon_name(cell)}-echo{auditor or ''}"
         self._expected: Version = 1
         """What the store is known to have held. Only an empty store holds less than 1."""
         self._watched_in = ""
         """The database's life, for as long as the store has not been out of sight."""
         self._named = False
         self._echoed: Version = 0
-        """What it last wrote as the watermark's second copy."""
+        """What it last wrote as the watermark's second copy, which no other auditor writes."""
+        self._echoed_at = -math.inf
         self._hurried = asyncio.Event()
 
     def hurry(self) -> None:
@@ -102,7 +108,8 @@ class BodyWatch:
         cell, store = self._cell, self._store
         await self._check_history()
         record, start = await cell.rows.record(), self._site.journal.tip.start
-        found, mark = await stored_mark(cell, store), record.mark(store)
+        stored, mark = await stored_mark(cell, store), record.mark(store)
+        found = max(stored, await self._own_mark(record)) if ORIGIN <= stored < self._expected else stored
         if took_back := await self._took_back(record, found, start):
             self._echoed = self._echoed if found >= self._expected else 0
             self._expected, self._watched_in = found, record.life
@@ -111,22 +118,31 @@ class BodyWatch:
         if mark < start:  # A full copy moves no mark. A count that rises shows a store that goes back under it.
             mark = found + 1 if found < ORIGIN else 1
         self._expected, self._watched_in = min(found, mark), record.life  # The write may or may not land.
-        if mark != found:
+        if mark != stored:
             await cell.bodies[store].set_beacon(mark, beacon_name(cell))
         self._expected = mark
         await self._echo(mark)
+
+    async def _own_mark(self, record: Record) -> Version:
+        """Auditors may watch at once, and one's older watermark may land after the other's newer. But a store that has
+        gone back has lost this auditor's own last copy too."""
+        if record.life != self._watched_in or clock.now() - self._echoed_at > _ECHO_LASTS_S:
+            return 0
+        echo = await self._cell.bodies[self._store].beacon(self._echo_name)
+        return min(echo, self._expected) if echo == self._echoed else 0
 
     async def _echo(self, mark: Version) -> None:
         """A store that goes back between the reading and the writing of its watermark shows no sign of it there. So it
         keeps a second copy, which is read and written at another moment."""
         bodies, name = self._cell.bodies[self._store], beacon_name(self._cell)
-        if (echo := await bodies.beacon(f"{name}-echo")) < self._echoed:
+        if (echo := await bodies.beacon(self._echo_name)) < self._echoed:
             await bodies.set_beacon(echo, name)
             self.hurry()
-        elif echo != mark:
+            return
+        if echo != mark:
             self._echoed = min(echo, mark)  # The write may or may not land.
-            await bodies.set_beacon(mark, f"{name}-echo")
-            self._echoed = mark
+            await bodies.set_beacon(mark, self._echo_name)
+        self._echoed, self._echoed_at = mark, clock.now()
 
     async def _check_history(self) -> None:
         """A watermark that the store earned in a history that was given up says nothing of this one's bodies."""
