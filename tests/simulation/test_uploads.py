@@ -141,6 +141,30 @@ def test_it_is_sent_on_as_it_arrives_and_only_once(is_sent_ahead):
     assert offences(partial(upload_slowly, is_sent_ahead)) == []
 
 
+async def crowd_the_link(scene):
+    """Each piece is prompt, and all of them would take a minute."""
+    scene.world.links.bytes_per_s, began = 2_500_000, scene.world.loop.now
+
+    async def chunks(number):
+        for piece in range((8 << 20) // PIECE_BYTES):
+            yield random.Random(f"{number} {piece}").randbytes(PIECE_BYTES)
+
+    async def upload(guard, number):
+        with guard.arrival("media", f"film-{number}", 8 << 20) as arrival:
+            await Payload.gather(arrival.of(chunks(number)))
+
+    async def upload_all(guard):
+        await asyncio.gather(*(upload(guard, number) for number in range(18)))
+
+    await scene.world.ask("east-web-0", upload_all(scene.world.services["east-web-0"]), 100)
+    scene.world.links.bytes_per_s = 0
+    assert scene.world.loop.now - began < 12
+
+
+def test_clients_are_not_kept_waiting_for_a_full_link():
+    assert offences(crowd_the_link) == []
+
+
 async def give_the_put_another_body(scene):
     async def chunks():
         yield bytes(2 * PIECE_BYTES)

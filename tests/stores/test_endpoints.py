@@ -112,6 +112,20 @@ def test_an_upload_to_a_frozen_node_is_given_up_quickly_and_not_sent_elsewhere()
     assert VirtualLoop().run(main()) == ([pytest.approx(0.25, abs=0.02)], 100)
 
 
+@pytest.mark.parametrize(("states", "least", "most"), [(("slow", "well", "well"), 3, 12), (("slow",) * 3, 200, 200)])
+def test_a_node_that_answers_but_is_far_slower_is_given_few_uploads(states, least, most):
+    async def main():
+        uploads, loop, slow = Uploads(*states), asyncio.get_running_loop(), 0
+        for _ in range(200):
+            began = loop.time()
+            await uploads.put()
+            slow += loop.time() - began > 1
+            await asyncio.sleep(1)
+        return slow
+
+    assert least <= VirtualLoop().run(main()) <= most
+
+
 def test_a_caller_that_gives_up_on_closing_cancels_nobody_who_waits_for_the_opening():
     closed = []
 

@@ -30,6 +30,7 @@ SLOW_BYTES_PER_SECOND = 200_000
 _SUSPECT_SECONDS = 5.0
 """If every node has failed an upload within so long, the store is overloaded."""
 _MOST_REPEATS, _REPEATS_PER_ANSWER, _REPEATS_PER_SECOND = 5.0, 0.1, 0.2
+_SLOW_TIMES, _SLOW_REST_SECONDS, _NEWEST_WEIGHT = 4, 30.0, 0.3
 _GROUP = 3
 """A process keeps to so many nodes while they answer, and one request tries one more of those that have not failed."""
 
@@ -42,6 +43,9 @@ class _Node(Generic[Client]):
     upload_failed_at: float = -math.inf
     left_behind_at: float = -math.inf
     """When another node last answered a request of which this one had heard first, and had been silent since."""
+    upload_seconds: float = 0
+    """How long its uploads have lately taken."""
+    slow_until: float = -math.inf
     breaker: Breaker = field(default_factory=lambda: Breaker(REST_SECONDS, REST_SECONDS))
 
 
@@ -63,7 +67,7 @@ class _Repeats:
 
 
 class Endpoints(Generic[Client]):
-    """Spreads requests over a few of the nodes, and gets around one that is dead or frozen."""
+    """Spreads requests over a few of the nodes, and gets around one that is dead, frozen or far slower."""
 
     def __init__(
         self,
@@ -86,9 +90,13 @@ class Endpoints(Generic[Client]):
 
     def _in_turn(self, is_shunned: Callable[[Breaker], bool], first: Client | None = None) -> list[_Node[Client]]:
         """The nodes that a request may try, from the last to the first."""
-        nodes = sorted(
-            self._nodes, key=lambda n: (is_shunned(n.breaker), n.client is not first, n.group, random.random())
-        )
+        now = asyncio.get_running_loop().time()
+
+        def rank(node: _Node[Client]) -> tuple[float, ...]:
+            is_slow = now < node.slow_until
+            return is_shunned(node.breaker), is_slow, node.client is not first, node.group, random.random()
+
+        nodes = sorted(self._nodes, key=rank)
         sound = accumulate(not node.breaker.is_open for node in nodes)
         return [node for node, nth in zip(nodes, sound, strict=True) if nth <= _GROUP + 1][::-1]
 
@@ -184,6 +192,7 @@ class Endpoints(Generic[Client]):
                 try:
                     answer = await self._noting(untried[-1], request)
                     self._repeats.earn()
+                    self._note_upload(untried[-1], max(0, loop.time() - asked_at - sending_seconds / 10))
                     return answer
                 except self._errors as error:
                     again = loop.time() - asked_at < SILENCE_SECONDS or is_worth_repeating()
@@ -208,6 +217,14 @@ class Endpoints(Generic[Client]):
             return await asyncio.shield(sending)
         finally:
             del sending  # Its failure refers to this frame, and the cycle would keep the body's temporary file.
+
+    def _note_upload(self, node: _Node[Client], seconds: float) -> None:
+        """A starved node answers every probe. Its late uploads would pass for an overloaded store, and all copying
+        would slow down for them."""
+        node.upload_seconds += _NEWEST_WEIGHT * (seconds - node.upload_seconds) if node.upload_seconds else seconds
+        quickest = min((other.upload_seconds for other in self._nodes if other.upload_seconds), default=0)
+        if min(seconds, node.upload_seconds) > max(SILENCE_SECONDS, _SLOW_TIMES * quickest):
+            node.slow_until = asyncio.get_running_loop().time() + _SLOW_REST_SECONDS
 
     async def _noting(self, node: _Node[Client], request: Callable[[Client], Awaitable[Answer]]) -> Answer:
         answer = await self._ask(node, request)

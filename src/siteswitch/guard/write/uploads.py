@@ -104,6 +104,7 @@ class Upload:
         self._name, self._auditor = secrets.token_hex(12), ""
         self._calls, self._began_at = Tasks(), clock.now()
         self._sent = self._unanswered = 0
+        self._waited_s = 0.0
         self._depositing: asyncio.Task[bool] | None = None
         self._has_ended = False
 
@@ -114,11 +115,10 @@ class Upload:
     def is_for(self, lane: _Lane) -> bool:
         return lane is self._lane and self.is_alive and not self._depositing and self._keeps_seat()
 
-    async def add(self, piece: bytes) -> None:
-        """Returns once it has left. No piece waits for long, since those ahead of it are answered or are late."""
+    async def add(self, piece: bytes, body_bytes: int = 0) -> None:
+        """Returns once it has left, or the put has gone bare. `body_bytes` is the whole body's size, if known."""
         window = self._lane.window
-        if self.is_alive:
-            await window.acquire(len(piece))
+        if self.is_alive and await self._await_room(len(piece), max(body_bytes, self._sent + len(piece))):
             if not self.is_alive:
                 window.release(len(piece))
                 self.close()
@@ -127,14 +127,22 @@ class Upload:
             self._sent, self._unanswered = self._sent + len(piece), self._unanswered + 1
             self._calls.spawn(self._forward(call, len(piece))).add_done_callback(lambda _: window.release(len(piece)))
 
-    async def add_the_rest(self, body: Payload) -> None:
+    async def _await_room(self, size: int, body_bytes: int) -> bool:
+        """The window keeps each piece prompt however full the link is, so a put's waits are added up."""
+        began = clock.now()
         try:
-            async with asyncio.timeout(_SENDING_S + body.size / SLOWEST_BYTES_PER_S):
-                while self.is_alive and self._sent < body.size:
-                    await self.add(body.piece(self._sent, PIECE_BYTES))
-                    await asyncio.sleep(0)  # Leases must keep renewing.
+            async with asyncio.timeout(_SENDING_S + body_bytes / SLOWEST_BYTES_PER_S - self._waited_s):
+                await self._lane.window.acquire(size)
         except TimeoutError:
             self._lane.fall_behind()
+            return False
+        self._waited_s += clock.now() - began
+        return True
+
+    async def add_the_rest(self, body: Payload) -> None:
+        while self.is_alive and self._sent < body.size:
+            await self.add(body.piece(self._sent, PIECE_BYTES), body.size)
+            await asyncio.sleep(0)  # Leases must keep renewing.
 
     async def _forward(self, call: Forward, size: int) -> None:
         lane = self._lane
