@@ -20,6 +20,9 @@ from siteswitch.protocol.keys import Revision, Write
 from siteswitch.protocol.ledger import Ledger
 from siteswitch.protocol.messages.scribes import NoteTables
 from siteswitch.protocol.operations import Failover, Reconcile, Rejoin, Switch
+from siteswitch.protocol.transactions import DELETED_SINCE
+from siteswitch.protocol.versions import NEWER_THAN_ANY
+from siteswitch.recovery.repair import missed_rows
 from siteswitch.replication import backlog, follower
 from siteswitch.replication.applier import Applier
 from siteswitch.replication.rows import settle_absent_rows
@@ -727,6 +730,23 @@ def test_a_missed_delete_stands_though_the_tables_took_no_transaction_until_the_
         assert [line.state for line in world.storage.sites["west"].findings()] == ["conflict", "conflict"]
 
     monkeypatch.setattr("siteswitch.recovery.rejoin.deleted_rows._lacks_rows", lacks_rows)
+    run(script)
+
+
+def test_no_row_is_tried_that_a_later_delete_rules_out(monkeypatch):
+    """Each try takes the tables' locks, and the missed deletes wait behind them all."""
+    write, tried = missed_rows.write, []
+
+    async def note(site, writer, rows, since):
+        tried.append(since)
+        return await write(site, writer, rows, since)
+
+    async def script(world, *cast):
+        await world.storage.sites["west"].rows[0].set_bookmark(DELETED_SINCE.format(NEWER_THAN_ANY), "yes")
+        assert await miss_a_transaction_that_deletes(lambda deleted, added: deleted.deleted and not added, world, *cast)
+        assert tried == [None]
+
+    monkeypatch.setattr(missed_rows, "write", note)
     run(script)
 
 
