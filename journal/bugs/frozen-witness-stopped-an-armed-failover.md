@@ -6,7 +6,7 @@
 
 **Cause.** A keeper that had been frozen counted no silence until a scribe spoke to it again.
 
-**Fix.** It counts from its waking. The trigger still waits for one keeper that has run all along, without which the election would decline. `status` says when none has, or when a place's keepers have restarted.
+**Fix.** It counts from its waking. The trigger still waits for one keeper that has run all along, without which the election would decline. `status` says when none has, or when a place's keepers have restarted. The trigger also waited for good behind an unfinished failover that only the lost site could have ended, and now waits only for its own site's.
 
 **Cost.** None.
 

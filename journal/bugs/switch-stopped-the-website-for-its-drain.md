@@ -12,4 +12,4 @@ A flag that marks a job as the website was rejected, since whoever forgot it wou
 
 **Cost.** A worker that is slow to stop now lengthens the pause, and can abort a switch with a short `--max-pause-s`. With jobs, a limit of under about 4 s is too short. A switch answers about a second later, once the jobs have started.
 
-**Test.** `test_a_website_runs_until_the_drain_has_ended_and_its_gap_is_the_pause` and the four after it, in tests/simulation/test_jobs.py.
+**Test.** `test_a_website_runs_until_the_drain_has_ended_and_its_gap_is_the_pause` and the five after it, in tests/simulation/test_jobs.py.

@@ -18,7 +18,7 @@ from siteswitch.operations.status.survey import Survey
 from siteswitch.protocol.election import Candidate
 from siteswitch.protocol.messages.keepers import Promise
 from siteswitch.protocol.messages.scribes import SetArming
-from siteswitch.protocol.operations import CONSENTED, HOOKS, Arm, Disarm, Failover, Rejoin, Switch
+from siteswitch.protocol.operations import CONSENTED, HOOKS, Arm, Disarm, Failover, Operation, Rejoin, Switch
 from siteswitch.recovery import forecast
 from siteswitch.scribe.move import Move
 from siteswitch.scribe.term import Term
@@ -231,6 +231,23 @@ async def freeze_the_witness(scene):
 
 def test_a_keeper_that_was_frozen_counts_from_its_waking():
     play(freeze_the_witness)
+
+
+async def fire_beside_a_stale_record(scene):
+    await scene.arm()
+    await asyncio.sleep(3)
+    casebook, stale = (
+        scene.world.storage.sites["west"].casebook,
+        Operation("stale", Failover("east"), "", 0, revision=1),
+    )
+    with scene.faults.stopped("east"):
+        await casebook.save(stale)
+        assert (await scene.fired()).outcome == "done"
+        await casebook.save(msgspec.structs.replace(stale, outcome="refused", revision=10**9))
+
+
+def test_an_unfinished_failover_of_the_lost_site_does_not_keep_it_from_firing():
+    play(fire_beside_a_stale_record)
 
 
 async def flap(scene):

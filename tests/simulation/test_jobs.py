@@ -8,6 +8,9 @@ from unittest import mock
 import pytest
 from steps import FILE, until, write
 
+from siteswitch.config import Hook
+from siteswitch.config.secrets import Secret
+from siteswitch.controller import hooks
 from siteswitch.jobs import runner as runners
 from siteswitch.jobs.runner import Runner
 from siteswitch.operations import upgrade
@@ -118,6 +121,22 @@ async def stop_a_slow_worker_beside_a_website(max_pause_s, world, clients, fault
 @pytest.mark.parametrize("max_pause_s", [5, 20, 60])
 def test_a_slow_worker_keeps_a_website_down_for_no_longer_than_the_limit(max_pause_s):
     assert run_script(partial(stop_a_slow_worker_beside_a_website, max_pause_s), Layout()).offences == []
+
+
+async def start_slowly(is_healthy, world, clients, faults, operator):
+    """The application takes 8 s to start, or never does."""
+    hooks._await_health = lambda *_: asyncio.sleep(8, (is_healthy, ""))
+    world.config.hooks["up"] = Hook(["after"], ["switch"], health={"west": Secret("http://west")}, timeout_s=20)
+    await (jobs := Jobs(world, stopping_s=0)).run_at("east")
+    moved = await operator.order(Switch("west"))
+    world.config.hooks.clear()
+    assert moved.outcome == ("done" if is_healthy else "needs_attention")
+    assert moved.write_pause_seconds == pytest.approx(jobs.gap_s + 8, abs=0.5)
+
+
+@pytest.mark.parametrize("is_healthy", [True, False])
+def test_the_pause_lasts_until_a_health_hook_has_passed(is_healthy):
+    assert run_script(partial(start_slowly, is_healthy), Layout()).offences == []
 
 
 async def stop_nothing(order, world, clients, faults, operator):

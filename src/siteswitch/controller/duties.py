@@ -4,7 +4,6 @@ A move that has ended here may owe hooks, or a way back. A switch or a rehearsal
 a stop, should that site's controllers be lost. Its record is then left as it is: only that site knows how it ended.
 """
 
-import contextlib
 import copy
 import math
 from functools import partial
@@ -16,7 +15,7 @@ from siteswitch.operations.armed_failover import run_before_hooks
 from siteswitch.operations.colleagues import Colleagues
 from siteswitch.operations.jobs import under_way
 from siteswitch.operations.moves import await_scribe
-from siteswitch.operations.run import Ended, Run, notable, site_running
+from siteswitch.operations.run import Run, notable, site_running
 from siteswitch.operations.status.gathering import Observer
 from siteswitch.protocol.moves import SETTLING_S, way_back_of
 from siteswitch.protocol.operations import STOP_JOBS, Failover, Operation, Rehearse, Switch
@@ -56,14 +55,11 @@ class Duties:
             self._owes_no_return = state.operation
             return
         run, jobs = Run(site, switch, self._colleagues), self._jobs.at(site.name)
-        with contextlib.suppress(Ended):
-            if await trial.after_switch(site, self._survey, switch.id, SETTLING_S, patient=True) or (
-                jobs and not any(job.running for job in jobs)
-            ):
-                await way_back.order_late(run)
-            else:
-                switch.returns_left = None
-                await run.save()
+        has_no_job = bool(jobs) and not any(job.running for job in jobs)
+        if has_no_job or await trial.after_switch(site, self._survey, switch.id, SETTLING_S, patient=True):
+            await way_back.order_late(run)
+        else:
+            await way_back.note_returns(run, 0)
 
     async def _run_owed_hooks(self) -> None:
         """A later move of the writer has hooks of its own, and ends the debt."""
@@ -83,11 +79,10 @@ class Duties:
             if site_running(site, move) == site.name and (owes_before or hooks.is_owed(move, state.writer)):
                 run = Run(site, move, self._colleagues)
                 if await run.reaches_quorum() and site.journal.state.operation == state.operation:
-                    with contextlib.suppress(Ended):  # Another controller has changed its record.
-                        if owes_before:
-                            await run_before_hooks(run, partial(hooks.before, run))
-                        if hooks.is_owed(move, state.writer):
-                            await hooks.pay(run, state.writer)
+                    if owes_before:
+                        await run_before_hooks(run, partial(hooks.before, run))
+                    if hooks.is_owed(move, state.writer):
+                        await hooks.pay(run, state.writer)
                 return
 
     async def _unfinished(self) -> list[Operation]:

@@ -22,7 +22,7 @@ from siteswitch.config import Config, ConfigError, Hook
 from siteswitch.config.secrets import environment_without
 from siteswitch.network.calls import Unreachable
 from siteswitch.operations.failover import left_for_hooks_s
-from siteswitch.operations.run import Ended, Run
+from siteswitch.operations.run import Ended, Run, amend_record
 from siteswitch.protocol import operations
 from siteswitch.protocol.arming import HOOKS_S
 from siteswitch.protocol.operations import HookResult, Moment
@@ -96,10 +96,14 @@ async def pay(run: Run, writer: str) -> None:
     operation.hooks = [one for one in operation.hooks if (one.name, one.when) in due or not one.is_owed(writer)]
     # The record stays as it is until they have ended, so that a controller which dies here leaves the debt.
     await fire(run, moments, ending)
-    if not is_owed(operation, writer):
+
+    def note(record: operations.Operation) -> None:
         told = f"Its `after` hooks have since been told that {writer} writes."
-        operation.reason = " ".join([ending.happened, told, *_failures(run, moments)])
-        await run.save()
+        record.hooks = operation.hooks
+        record.reason = " ".join([record.reason.replace(f" {_OWED}", ""), told, *_failures(run, moments)])
+
+    if not is_owed(operation, writer):
+        await amend_record(run.site, operation.id, note)
 
 
 async def before(run: Run) -> None:

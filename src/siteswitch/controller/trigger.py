@@ -7,7 +7,7 @@ from collections.abc import Callable
 
 from siteswitch.operations.arming import can_tell, hears, hears_a_writer, is_held_back, other_release
 from siteswitch.operations.colleagues import Colleagues
-from siteswitch.operations.run import Run, notable
+from siteswitch.operations.run import Run, notable, site_running
 from siteswitch.operations.status.survey import Survey
 from siteswitch.protocol.arming import LEAST_AFTER_S, Arming, evidence_s
 from siteswitch.protocol.messages.scribes import SetArming
@@ -68,7 +68,8 @@ class Trigger:
             await self._journal.survey()
         if self._evidence_s() < arming.after_s or not can_tell(site) or await is_held_back(site, arming):
             return
-        if any(isinstance(other.order, Failover) and not other.outcome for other in await notable(site)):
+        unfinished = (other for other in await notable(site) if isinstance(other.order, Failover) and not other.outcome)
+        if any(site_running(site, other) == site.name for other in unfinished):  # The lost site's will never end.
             return  # An operator is at work, or another controller has fired it.
         if self._armed_here() == arming and not await site.stores.casebook.operation(arming.failover):
             why = f"armed by {arming.operation}: {site.peer_name} has made nothing safe for {arming.after_s:g} s"

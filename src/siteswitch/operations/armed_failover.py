@@ -13,7 +13,7 @@ from functools import partial
 from siteswitch.operations import evidence
 from siteswitch.operations.arming import is_held_back, other_release
 from siteswitch.operations.moves import OPEN_S, await_scribe, follow
-from siteswitch.operations.run import Ended, Run
+from siteswitch.operations.run import Ended, Run, amend_record
 from siteswitch.operations.status.survey import Survey
 from siteswitch.protocol import operations, readiness
 from siteswitch.protocol.arming import Arming, obstacle
@@ -33,13 +33,18 @@ Hooks = Callable[[], Coroutine[None, None, object]]
 async def run_before_hooks(run: Run, before: Hooks) -> None:
     """They are told to act on the old site, so a controller that wakes late must see that it is still out."""
     with contextlib.suppress(*FAULTS):  # The journal decides that, so the database need not answer.
-        await run.save()
+        if not run.operation.outcome:
+            await run.save()
     state = await run.state(math.inf)
     if state.operation == run.operation.id and state.sites[run.site.peer_name].standing != "member":
         await before()
     run.operation.owes_before = None
+
+    def note(record: operations.Operation) -> None:
+        record.hooks, record.owes_before = run.operation.hooks, None
+
     if run.operation.outcome:
-        await run.save()
+        await amend_record(run.site, run.operation.id, note)
 
 
 class Firing:

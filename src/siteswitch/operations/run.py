@@ -18,7 +18,7 @@ from siteswitch.protocol.messages.scribes import Standing
 from siteswitch.protocol.operations import Failover, Operation, Outcome, Rehearse, Step, Switch
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
-from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.faults import FAULTS, Fault
 from siteswitch.runtime.tasks import Signal
 from siteswitch.site import Site
 from siteswitch.stores.base import StoreError
@@ -242,6 +242,15 @@ class Run:
         log.info(
             "%s: %s", ending.outcome, operation.reason, extra={"operation": operation.id, "epoch": operation.epoch}
         )
+
+
+async def amend_record(site: Site, id_: str, change: Callable[[Operation], None]) -> None:
+    """For an operation that has ended. Several duties may add to its record, so each changes only its own part."""
+    if operation := await site.stores.casebook.operation(id_):
+        change(operation)
+        operation.revision += 1
+        if not await site.stores.casebook.save(operation):
+            raise Fault("another controller has changed the operation's record")
 
 
 async def notable(site: Site) -> list[Operation]:

@@ -7,7 +7,7 @@ site can order the way back. It has one id whoever does, so it happens once.
 import asyncio
 import contextlib
 
-from siteswitch.operations.run import Ended, Run
+from siteswitch.operations.run import Ended, Run, amend_record
 from siteswitch.protocol.messages import Call, Reply
 from siteswitch.protocol.messages.controllers import Start, Watch
 from siteswitch.protocol.messages.moves import Inquire
@@ -57,8 +57,14 @@ async def order_late(run: Run) -> None:
     back: Operation | None = await run.colleagues.call_peer(Start(id_, order, operation.who), 7.0)
     while back and back.outcome is None:
         back = await run.colleagues.call_peer(Watch(id_, back.revision, 1.0), 3.0)
-    operation.returns_left = left - 1 or None
-    await run.save()
+    await note_returns(run, left - 1)
+
+
+async def note_returns(run: Run, left: int) -> None:
+    def note(record: Operation) -> None:
+        record.returns_left = left or None
+
+    await amend_record(run.site, run.operation.id, note)
 
 
 def stuck(run: Run, happened: str) -> Ended:
