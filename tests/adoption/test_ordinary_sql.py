@@ -31,10 +31,10 @@ async def test_adopt_makes_tables_logged_and_names_a_sequence_that_it_cannot_kee
     assert [await app.rows(site, unlogged) for site in ("east", "west")] == [[], []]
     comment = "SELECT obj_description(oid, 'pg_constraint') FROM pg_constraint WHERE conname = 'guests_room_fkey'"
     assert await app.rows("east", comment) == [("it's @omit",)]
-    await app.sql("west", "ALTER TABLE guests SET UNLOGGED")
+    await app.sql("west", "SET event_triggers = off; ALTER TABLE guests SET UNLOGGED")  # As 0.7.0 allowed.
     assert "guests has been made unlogged" in str(app.lab.run("check")[1]["problems"])
-    await app.sql("west", "ALTER TABLE guests SET LOGGED")
     app.must("adopt")
+    assert await app.rows("west", unlogged) == []
 
 
 async def test_truncate_leaves_a_tombstone_for_each_row_and_restarts_no_numbers(app):

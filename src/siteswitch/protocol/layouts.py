@@ -42,6 +42,7 @@ class Table(Struct, frozen=True):
     draws_on: list[int] = []
     """The sequences in its defaults that no column owns."""
     is_unlogged: bool = False
+    """The table, or a sequence that it owns."""
 
     @property
     def is_keyless(self) -> bool:
@@ -249,9 +250,14 @@ def divergences(layouts: Mapping[str, Layout], patterns: Sequence[str], leaving:
     for site, layout in layouts.items():
         moved = layout.moved()
         found += [f"At {site}, {name} was dropped or renamed. Run `adopt --remove {name}`." for name in moved]
+        unlogged = {name for name in layout.protected & layout.tables.keys() if layout.tables[name].is_unlogged}
+        found += [
+            f"At {site}, {name} has been made unlogged, or its sequence has, so a crash would empty it. Run `adopt`."
+            for name in sorted(unlogged)
+        ]
         found += [
             f"At {site}, the triggers on {name} have been disabled, so changes may have gone unseen. Run `adopt`."
-            for name in sorted(layout.unwatched.difference(moved))
+            for name in sorted(layout.unwatched.difference(moved, unlogged))
         ]
         found += [
             f"At {site}, {name} has changed since it was compared with the other site's. Run `adopt`."

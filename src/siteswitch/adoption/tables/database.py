@@ -29,7 +29,7 @@ from siteswitch.stores.base import SERVER_SQL, Floors, StoreError
 from siteswitch.stores.postgres.checks import grant_for_triggers
 from siteswitch.stores.postgres.columns import from_key
 from siteswitch.stores.postgres.database import TIMEOUT_S, Database
-from siteswitch.stores.postgres.schemas import script
+from siteswitch.stores.postgres.schemas import is_own, script
 
 Step = Callable[[], Awaitable[Any]]
 
@@ -39,6 +39,7 @@ _SCRIPTS = (
     "tables",
     "access",
     "paths",
+    "plain",
     "confining",
     "codeless",
     "reproducing",
@@ -63,6 +64,7 @@ _SCRIPTS = (
     "replaying",
     "releasing",
     "altering",
+    "keeping",
     "defining",
     "grants",
 )
@@ -79,7 +81,7 @@ _HELD, _DUE, _RELEASED = "generation of adoptions", "generation of adoptions tha
 _BOOKMARK = "coalesce((SELECT value::bigint FROM bookmarks WHERE name = '{}'), 0)"
 _OUTDATED = f"({_BOOKMARK.format(_HELD)} < {_BOOKMARK.format(_DUE)})"
 _UNINSTALLED = f"{_BOOKMARK.format('uninstalled')} AS uninstalled"
-_INSTALLED = f"to_regnamespace('{_SCHEMA}') IS NOT NULL"
+_INSTALLED = is_own(repr(_SCHEMA))
 # The tables that have rows in the harness, but for the `known` ones. It takes one look at the index for each table.
 _STRAY = rf"""ARRAY(
     WITH RECURSIVE stored (prefix) AS (
@@ -223,7 +225,10 @@ class Tables:
 
     async def is_upgraded(self) -> bool:
         """Whether it is installed, and by a release that notices changes to the tables."""
-        return bool(await self.database.value(f"SELECT to_regclass('{_SCHEMA}.changes') IS NOT NULL"))
+        return await self._has("changes")
+
+    async def _has(self, relation: str) -> bool:
+        return bool(await self.database.value(f"SELECT {_INSTALLED} AND to_regclass('{_SCHEMA}.{relation}') > 0"))
 
     async def needed_grants(self, oids: Sequence[int] = ()) -> list[str]:
         """What a superuser must run before this role can adopt those tables, or anything."""
@@ -427,7 +432,7 @@ class Tables:
 
     async def _kept_sequences(self) -> set[int]:
         """A schema that is yet to be upgraded has none."""
-        if await self.database.value(f"SELECT to_regclass('{_SCHEMA}.loose_sequences') IS NULL"):
+        if not await self._has("loose_sequences"):
             return set()
         return {oid for (oid,) in await self.database.fetch(f"SELECT sequence::oid FROM {_SCHEMA}.loose_sequences")}
 
@@ -494,14 +499,14 @@ class Tables:
 
     async def lineages(self) -> dict[str, Lineage]:
         """By kind. A schema that is yet to be upgraded has none."""
-        if not await self.database.value(f"SELECT to_regproc('{_SCHEMA}.lineage_report') IS NOT NULL"):
+        if not await self._has("lineages"):
             return {}
         rows = await self.database.fetch(f"SELECT * FROM {_SCHEMA}.lineage_report()", timeout_s=6 * TIMEOUT_S)
         return {kind: Lineage(since, json.loads(origins), *rest) for kind, since, origins, *rest in rows}
 
     async def distrust_misplaced(self) -> None:
         """A schema that is yet to be upgraded noted none."""
-        if await self.database.value(f"SELECT to_regclass('{_SCHEMA}.lineages') IS NOT NULL"):
+        if await self._has("lineages"):
             await self.call("distrust_misplaced")
 
     async def forgotten_changes(self) -> dict[str, list[Change]]:
@@ -528,8 +533,9 @@ class Tables:
         await self.database.fetch(sql, kind, description.text, at)
 
     async def note_standby(self) -> None:
-        """No transaction that is open now may commit a change."""
-        await self.database.fetch(f"SELECT {_SCHEMA}.note_trailing() FROM fence WHERE NOT writable")
+        """No transaction that is open now may commit a change. None outlasts a crash, so this waits for no disk."""
+        mark = f"{_SCHEMA}.note_trailing(), set_config('synchronous_commit', 'off', true)"
+        await self.database.fetch(f"SELECT {mark} FROM fence WHERE NOT writable")
 
     async def generation(self) -> Version:
         return int(await self.database.value(f"SELECT {_BOOKMARK.format(_HELD)}"))
@@ -621,6 +627,7 @@ class Tables:
         parts = """SELECT nspname, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
                    WHERE relkind = 'r' AND (c.oid = $1 OR c.oid IN (SELECT relid FROM pg_partition_tree($1)))"""
         async with self._apart() as database, database.session(TIMEOUT_S) as connection:
+            await connection.execute("SET row_security = off")  # Under a policy, COPY is a query.
             try:
                 for schema, name in await connection.fetch(parts, oid):
                     await connection.copy_from_table(name, schema_name=schema, output=stop)

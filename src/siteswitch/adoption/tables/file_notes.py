@@ -6,7 +6,9 @@ from siteswitch.protocol.file_notes import STAGED_DATA, STAGED_PREFIX, FileChang
 from siteswitch.protocol.keys import Key
 from siteswitch.stores.postgres.columns import from_key, to_key
 from siteswitch.stores.postgres.database import Database
+from siteswitch.stores.postgres.schemas import is_own
 
+_TAKES_NOTES = f"SELECT {is_own(repr('siteswitch_tables'))} AND to_regclass('siteswitch_tables.true_notes') > 0"
 _IS_STAGED = """EXISTS (
     SELECT FROM jsonb_array_elements(coalesce(body->'earlier', '[]') || jsonb_build_array(body->'staged')) name
     WHERE (SELECT NOT deleted FROM heads
@@ -45,7 +47,7 @@ _FORGET = f"""
 
 async def notes_of(database: Database, key: Key) -> list[FileNote]:
     """The newest comes first."""
-    if not await database.value("SELECT to_regclass('siteswitch_tables.true_notes') IS NOT NULL"):
+    if not await database.value(_TAKES_NOTES):
         return []
     rows = await database.fetch(_NOTES, from_key(key))
     return [FileNote(key, msgspec.json.decode(body, type=FileChange), *rest) for body, *rest in rows]

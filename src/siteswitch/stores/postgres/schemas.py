@@ -21,6 +21,20 @@ _SQL = resources.files(__package__) / "sql"
 _STATEMENT = re.compile(r"^(?=(?:CREATE|ALTER|INSERT|DROP|GRANT|REVOKE) )", re.MULTILINE)
 _TABLE = re.compile(r"^CREATE TABLE (\w+)", re.MULTILINE)
 _REPLACEABLE = re.compile(r"CREATE (?=FUNCTION|PROCEDURE|VIEW)")
+_IS_TRUSTED = "pg_catalog.pg_has_role(nspowner, current_user, 'MEMBER')"
+STRANGER = f"""(
+    SELECT pg_catalog.format(
+        'its schema %s belongs to the role %s, whose code siteswitch would run. If that role made it, drop it. '
+        'If a restore gave it away, give it and all that is in it back to %s',
+        nspname, pg_catalog.pg_get_userbyid(nspowner), current_user)
+    FROM pg_catalog.pg_namespace
+    WHERE nspname OPERATOR(pg_catalog.~) '^siteswitch(_tables|_casebook)?$' AND NOT {_IS_TRUSTED} LIMIT 1)"""
+"""SQL for why a schema of the harness's name is not its own, or null. It finds nothing by the search path."""
+
+
+def is_own(schema: str) -> str:
+    """SQL for whether the schema that this expression names exists, and is the harness's. Anyone could have made it."""
+    return f"EXISTS (SELECT FROM pg_catalog.pg_namespace WHERE nspname = {schema} AND {_IS_TRUSTED})"
 
 
 def script(*names: str, folder: Traversable = _SQL) -> str:
@@ -78,9 +92,12 @@ def installer(schema: str, definitions: str, format_: int) -> str:
                            ADD IF NOT EXISTS digest text;
         UPDATE format SET migrations = {len(migrations)}, release = ARRAY{release}, digest = '{digest}';"""
     return f"""
-        DO $install$ DECLARE stored record; is_new boolean; wait_ms integer := 100; BEGIN
+        DO $install$ DECLARE stored record; stranger text; is_new boolean; wait_ms integer := 100; BEGIN
             PERFORM pg_advisory_xact_lock(21335, -6);
-            is_new := NOT EXISTS (SELECT FROM pg_namespace WHERE nspname = '{schema}');
+            SELECT {STRANGER}, NOT EXISTS (SELECT FROM pg_namespace WHERE nspname = '{schema}') INTO stranger, is_new;
+            IF stranger IS NOT NULL THEN
+                RAISE '%', stranger;
+            END IF;
             IF NOT is_new THEN
                 SELECT version, coalesce(migrations, 0) AS migrations, coalesce(release, '{{}}') AS release, digest
                 INTO stored FROM jsonb_to_record((SELECT to_jsonb(format) FROM format))
@@ -109,7 +126,7 @@ def installer(schema: str, definitions: str, format_: int) -> str:
                     {stamp}
                     RETURN;
                 EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
-                    PERFORM pg_sleep(wait_ms / 1000.0 + random() / 2);
+                    PERFORM pg_sleep(wait_ms::float8 / 1000::float8 + random() / 2::float8);
                     wait_ms := least(2 * wait_ms, 3200);
                 END;
             END LOOP;

@@ -71,7 +71,7 @@ BEGIN
     IF NOT pg_has_role(caller(), current_user, 'MEMBER') AND NOT EXISTS (
         SELECT FROM pg_trigger JOIN pg_class c ON c.oid = tgrelid
         WHERE tgfoid = 'siteswitch_tables.capture'::regproc AND pg_has_role(caller(), relowner, 'MEMBER')
-          AND EXISTS (SELECT FROM adopted WHERE relation = c.oid OR kind = kind_by_name(c.oid)))
+          AND EXISTS (SELECT FROM adopted WHERE relation = c.oid OR kind = kind_by_name(c.oid) AND relname !~ '\.' AND relpersistence <> 't'))
     THEN
         RAISE insufficient_privilege USING MESSAGE = 'siteswitch takes a migration only from the owner of an adopted table';
     END IF;

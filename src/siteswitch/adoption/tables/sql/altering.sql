@@ -3,113 +3,98 @@
 -- It may change a column's type, but no value: values change only through the guard, and so reach the other site. Each
 -- site can then run a migration at any time, whichever of the other's rows it has already.
 --
--- The triggers fire for every table of the database, also during a restore. So they read only the catalogs until a
--- command is known to have changed an adopted table.
+-- A command's own expressions can run any code, and so change any setting. What the triggers saw as it began is therefore
+-- kept in `pending`, in one row for each command that is under way.
 
 -- The adopted tables' columns. Any change to a column gives its row in the catalog a new place.
 -- That of a stored generated column ends in `s`.
 CREATE FUNCTION watched_columns(OUT relation oid, OUT number integer, OUT name text, OUT type text, OUT place text)
 RETURNS SETOF record LANGUAGE sql STABLE AS $$
     SELECT attrelid, attnum, attname, format_type(atttypid, -1), a.ctid::text || attgenerated::text
-    FROM pg_trigger JOIN pg_attribute a ON attrelid = tgrelid
-    WHERE tgname = 'siteswitch_insert' AND attnum > 0 AND NOT attisdropped
-$$;
-
--- A change that is made through a parent table fires no trigger of its child's, and a child's rows show in its parent.
-CREATE FUNCTION watched_kin() RETURNS text[] LANGUAGE sql STABLE AS $$
-    SELECT ARRAY(SELECT format('%s a partition or a child of %s', inhrelid::regclass, inhparent::regclass)
-                 FROM pg_trigger JOIN pg_inherits ON tgrelid IN (inhrelid, inhparent)
-                 WHERE tgname = 'siteswitch_insert' AND position('\000t\000'::bytea IN tgargs) > 0)
+    FROM adopted JOIN pg_attribute a ON attrelid = adopted.relation WHERE attnum > 0 AND NOT attisdropped
 $$;
 
 CREATE FUNCTION columns_before(OUT relation oid, OUT number integer, OUT name text, OUT type text, OUT place text)
 RETURNS SETOF record LANGUAGE sql STABLE AS $$
-    SELECT * FROM jsonb_to_recordset(nullif(current_setting('siteswitch.columns', true), '')::jsonb)
-        c (relation oid, number integer, name text, type text, place text)
+    SELECT * FROM jsonb_to_recordset(before_altering()->'columns') c (relation oid, number integer, name text, type text, place text)
 $$;
 
--- A command's own expressions can change that setting, so it is believed only of a table that the transaction holds as
+-- Another transaction may have changed a table since the command began. This one has only if it holds the table as
 -- `ALTER TABLE` does, and that has a column no older than the transaction.
 CREATE FUNCTION has_reshaped(of oid) RETURNS boolean LANGUAGE sql AS $$
     SELECT EXISTS (SELECT FROM pg_attribute WHERE attrelid = of AND age(xmin) <= 0)
        AND EXISTS (SELECT FROM pg_locks WHERE (pid, relation, mode) = (pg_backend_pid(), of, 'AccessExclusiveLock'))
 $$;
 
--- The key of `adopt --add-keys` gives way to one of the application's own. An event trigger is told nothing of a command
--- before it runs, so the query's text says which tables may get one. A wrong guess only has the index built again.
-CREATE FUNCTION yield_added_keys() RETURNS void LANGUAGE plpgsql AS $$
+-- The setting only keeps this statement from being taken for the application's. Whoever sets it goes without the yielding.
+CREATE FUNCTION alter_added_key(of regclass, change text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-    yielding jsonb;
-    k record;
+    usual text[] := swap_settings('{{siteswitch.yielding, on}}');
 BEGIN
-    SELECT jsonb_object_agg(c.oid, conname) INTO yielding
-    FROM pg_trigger JOIN pg_class c ON c.oid = tgrelid JOIN pg_constraint ON conrelid = c.oid AND contype = 'p'
-    JOIN pg_attribute ON attrelid = c.oid AND conkey = ARRAY[attnum]
-    WHERE CASE WHEN (tgname, attname) = ('siteswitch_insert', 'siteswitch_id') AND pg_has_role(session_user, relowner, 'MEMBER')
-          THEN strpos(current_query(), attname) + strpos(lower(current_query()), lower(conname)) = 0 AND current_query() ~* format(
-              'alter\s+table\s+(if\s+exists\s+)?(only\s+)?(\S+\.)?"?%s"?\s[^;]*primary\s+key', regexp_replace(relname, '\W', '.', 'g')) END;
-    PERFORM set_config('siteswitch.yielding', 'on', true);
-    FOR k IN SELECT * FROM jsonb_each_text(yielding) LOOP
-        EXECUTE format('ALTER TABLE %s DROP CONSTRAINT %I', k.key::oid::regclass, k.value);
-    END LOOP;
-    PERFORM set_config('siteswitch.yielding', coalesce(yielding::text, ''), true);
+    PERFORM alter_table(of, change);
+    PERFORM swap_settings(usual);
 END $$;
 
--- After the command, for those that it has left with no key. Anyone can change the setting, so it grants nothing.
-CREATE FUNCTION restore_added_keys() RETURNS void LANGUAGE plpgsql AS $$
+-- The key of `adopt --add-keys` gives way to one of the application's own. An event trigger is told nothing of a command
+-- before it runs, so the query's text says which tables may get one. A wrong guess only has the index built again.
+-- Returns the names of the keys that it has dropped, by table.
+CREATE FUNCTION drop_added_keys() RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
-    yielded jsonb := nullif(current_setting('siteswitch.yielding', true), '');
-    k record;
+    yielding jsonb;
 BEGIN
-    PERFORM set_config('siteswitch.yielding', 'on', true);
-    FOR k IN
-        SELECT key, value FROM jsonb_each_text(yielded) JOIN pg_class c ON c.oid = key::oid
-        WHERE pg_has_role(session_user, relowner, 'MEMBER')
-          AND EXISTS (SELECT FROM pg_attribute WHERE (attrelid, attname, atttypid) = (c.oid, 'siteswitch_id', 'bigint'::regtype))
-          AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND contype = 'p')
-    LOOP
-        EXECUTE format('ALTER TABLE %s ADD CONSTRAINT %I PRIMARY KEY (siteswitch_id)', k.key::oid::regclass, k.value);
-    END LOOP;
-    PERFORM set_config('siteswitch.yielding', '', true);
+    SELECT jsonb_object_agg(c.oid, conname) INTO yielding
+    FROM adopted JOIN pg_class c ON c.oid = relation JOIN pg_constraint ON conrelid = c.oid AND contype = 'p'
+    JOIN pg_attribute ON attrelid = c.oid AND conkey = ARRAY[attnum]
+    WHERE CASE WHEN attname = 'siteswitch_id' AND pg_has_role(caller(), relowner, 'MEMBER')
+          THEN strpos(current_query(), attname) + strpos(lower(current_query()), lower(conname)) = 0 AND current_query() ~* format(
+              'alter\s+table\s+(if\s+exists\s+)?(only\s+)?(\S+\.)?"?%s"?\s[^;]*primary\s+key', regexp_replace(relname, '\W', '.', 'g')) END;
+    PERFORM alter_added_key(key::oid, format('DROP CONSTRAINT %I', value)) FROM jsonb_each_text(yielding);
+    RETURN coalesce(yielding, '{}');
+END $$;
+
+-- After the command, for those that it has left with no key.
+CREATE FUNCTION restore_added_keys(yielded jsonb) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM alter_added_key(key::oid, format('ADD CONSTRAINT %I PRIMARY KEY (siteswitch_id)', value)) FROM jsonb_each_text(yielded)
+    WHERE EXISTS (SELECT FROM pg_attribute WHERE (attrelid, attname, atttypid) = (key::oid, 'siteswitch_id', 'bigint'::regtype))
+      AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = key::oid AND contype = 'p');
 END $$;
 
 CREATE FUNCTION watch_altering() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
 DECLARE
-    kin text;
-    retyped oid[];
+    depth integer;
+    is_silencing boolean;
+    before jsonb;
     reshaped oid[];
     renamed oid[];
-    may_get_key boolean := TG_TAG = 'ALTER TABLE' AND current_setting('siteswitch.yielding', true) IS DISTINCT FROM 'on';
 BEGIN
-    IF current_setting('siteswitch.fitting', true) = 'on' THEN  -- `silence` only disables triggers.
-        IF EXISTS (SELECT FROM pending WHERE xid = pg_current_xact_id() AND what = 'fitting') THEN
-            RETURN;
-        END IF;
-    END IF;
-    IF TG_EVENT = 'ddl_command_start' THEN
-        PERFORM yield_added_keys() WHERE may_get_key;
-        PERFORM set_config('siteswitch.columns', coalesce(jsonb_agg(c), '[]')::text, true) FROM watched_columns() c;
-        PERFORM note_members();
-        PERFORM set_config('siteswitch.kin', watched_kin()::text, true), set_config('siteswitch.retyped', '{}', true);
+    IF TG_TAG = 'CREATE TABLE' THEN  -- keeping.sql sees to that.
         RETURN;
     END IF;
-    retyped := nullif(current_setting('siteswitch.retyped', true), '');
-    IF retyped IS NULL THEN  -- The command began before these triggers were there, or in another transaction.
+    SELECT count(*) FILTER (WHERE what = 'altering'), bool_or(what = 'fitting') AND NOT bool_or(what = 'confined')
+    INTO depth, is_silencing FROM pending WHERE xid = pg_current_xact_id() AND what IN ('altering', 'fitting', 'confined');
+    IF is_silencing THEN  -- The harness itself is disabling triggers.
         RETURN;
-    ELSIF TG_EVENT = 'table_rewrite' THEN
-        PERFORM set_config('siteswitch.retyped', (retyped || pg_event_trigger_table_rewrite_oid())::text, true)
-        WHERE pg_event_trigger_table_rewrite_reason() & 4 > 0;  -- For a column's type.
+    ELSIF TG_EVENT = 'ddl_command_start' THEN
+        before := jsonb_build_object('retyped', '[]'::jsonb, 'yielded', CASE
+            WHEN TG_TAG = 'ALTER TABLE' AND current_setting('siteswitch.yielding', true) IS DISTINCT FROM 'on' THEN drop_added_keys()
+            ELSE '{}' END);
+        INSERT INTO pending VALUES ('altering', depth + 1, before || jsonb_build_object(
+            'columns', ARRAY(SELECT c FROM watched_columns() c), 'members', ARRAY(SELECT m FROM watched_members() m)));
+        RETURN;
+    ELSIF depth = 0 THEN  -- The command began before these triggers were there, or in another transaction.
+        RETURN;
+    END IF;
+    before := before_altering();
+    IF TG_EVENT = 'table_rewrite' THEN
+        UPDATE pending SET name = jsonb_insert(before, '{retyped,0}', to_jsonb(pg_event_trigger_table_rewrite_oid()))
+        WHERE xid = pg_current_xact_id() AND what = 'altering' AND kind = depth::text
+          AND pg_event_trigger_table_rewrite_reason() & 4 > 0;  -- For a column's type.
         RETURN;
     END IF;
 
-    SELECT unnest(watched_kin()) EXCEPT SELECT unnest(current_setting('siteswitch.kin')::text[]) INTO kin;
-    IF FOUND THEN
-        RAISE insufficient_privilege USING
-            MESSAGE = format('siteswitch refuses to make %s: changes to the adopted table would not all be copied', kin),
-            HINT = 'Run `siteswitch adopt --remove` for that table first.';
-    END IF;
     PERFORM expect_same_spellings();
-    PERFORM expect_same_values(relation) FROM (SELECT DISTINCT relation FROM columns_before()) c WHERE relation = ANY (retyped);
+    PERFORM expect_same_values(relation::oid) FROM jsonb_array_elements_text(before->'retyped') relation;
     renamed := ARRAY(SELECT relation FROM (
         SELECT relation, number, name FROM columns_before() EXCEPT SELECT relation, number, name FROM watched_columns()) c);
     reshaped := renamed || ARRAY(SELECT relation FROM (SELECT * FROM watched_columns() EXCEPT SELECT * FROM columns_before()) c);
@@ -119,7 +104,8 @@ BEGIN
     END IF;
     renamed := renamed || ARRAY(SELECT relation FROM unnest(reshaped) relation WHERE extend_lineage(relation));
     PERFORM follow_columns(relation, relation = ANY (renamed)) FROM unnest(reshaped) relation;
-    PERFORM restore_added_keys() WHERE may_get_key;
+    DELETE FROM pending WHERE xid = pg_current_xact_id() AND what = 'altering' AND kind = depth::text;
+    PERFORM restore_added_keys(before->'yielded');
 END $$;
 
 -- Whether a value's text from before a change of its type, and its text afterwards, say the same. Each must read as the

@@ -22,17 +22,27 @@ END $$;
 CREATE FUNCTION note_trailing() RETURNS bigint LANGUAGE sql
 RETURN setval('trailed_at', (1e6 * extract(epoch FROM clock_timestamp()))::bigint);
 
+CREATE FUNCTION refuse_strange_trigger() RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+    RAISE insufficient_privilege USING MESSAGE = 'siteswitch refuses this change: a trigger that `adopt` did not make calls its function';
+END $$;
+
+-- For a trigger that lacks these transition tables. The search would otherwise end at its caller's temporary views.
+CREATE VIEW old_rows AS SELECT WHERE refuse_strange_trigger();
+CREATE VIEW new_rows AS SELECT WHERE refuse_strange_trigger();
+
 -- Its arguments are the kind, and whether the table is enforced. The rows themselves are read only at the commit, when
 -- the application's own triggers have had their say.
+-- Anyone can make a trigger that calls it, and give its transition tables any names. So it names each table with its schema.
 CREATE FUNCTION capture() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
 DECLARE
     naming text;
     noted bigint := 1;
     size jsonb;
 BEGIN
-    IF EXISTS (SELECT FROM pending WHERE xid = pg_current_xact_id_if_assigned() AND what = 'fitting' AND kind = TG_ARGV[0]) THEN
+    IF EXISTS (SELECT FROM siteswitch_tables.pending WHERE xid = pg_current_xact_id_if_assigned() AND what = 'fitting' AND kind = TG_ARGV[0]) THEN
         RETURN NULL;
-    ELSIF NOT EXISTS (SELECT FROM adopted WHERE kind = TG_ARGV[0] AND relation = TG_RELID) THEN
+    ELSIF NOT EXISTS (SELECT FROM siteswitch_tables.adopted WHERE kind = TG_ARGV[0] AND relation = TG_RELID) THEN
         IF kind_by_name(TG_RELID) IS DISTINCT FROM TG_ARGV[0] OR TG_TABLE_NAME ~ '\.' OR starts_with(TG_TABLE_SCHEMA, 'pg_')
         THEN  -- Anyone can make such a trigger.
             RAISE insufficient_privilege USING
@@ -44,15 +54,15 @@ BEGIN
             MESSAGE = format('siteswitch refuses a subscription''s change to %s: it has no epoch and no intent', TG_TABLE_NAME);
     END IF;
     IF TG_WHEN = 'BEFORE' AND TG_OP = 'TRUNCATE' THEN  -- Only a table that is observed has this trigger.
-        INSERT INTO pending SELECT 'measured', TG_ARGV[0], jsonb_build_array(count(*), 0)
+        INSERT INTO siteswitch_tables.pending SELECT 'measured', TG_ARGV[0], jsonb_build_array(count(*), 0)
         FROM read_table('SELECT NULL::text, NULL::jsonb FROM ONLY ', TG_RELID, ' LIMIT MAX_ROWS + 1');
         RETURN NULL;
     ELSIF TG_WHEN = 'BEFORE' THEN  -- By the commit, a sequence that was just set back would have repeated its numbers.
-        PERFORM mend_sequences(a, '{}') FROM adopted a WHERE kind = TG_ARGV[0] AND enforced;
+        PERFORM mend_sequences(a, '{}') FROM siteswitch_tables.adopted a WHERE kind = TG_ARGV[0] AND enforced;
         RETURN NULL;
     ELSIF NOT TG_ARGV[1]::boolean THEN
         IF TG_OP IN ('INSERT', 'UPDATE') THEN
-            SELECT (key_sql(TG_RELID)).naming INTO naming FROM pg_constraint WHERE conrelid = TG_RELID AND contype = 'p';
+            SELECT (key_sql(TG_RELID)).naming INTO naming FROM pg_catalog.pg_constraint WHERE conrelid = TG_RELID AND contype = 'p';
             EXECUTE format('SELECT jsonb_build_array(count(*), sum(octet_length(concat(t.*))), min(%1$s), max(%1$s)) FROM new_rows t',
                            format('octet_length(convert_to(%s, ''UTF8''))', coalesce(naming, 'NULL'))) INTO size;
         ELSIF TG_OP = 'DELETE' THEN
@@ -62,18 +72,18 @@ BEGIN
     ELSE
         -- An unchanged application may tell its user of success before it commits, so it must hear of a refusal now.
         IF current_setting('siteswitch.gateway', true) = 'on' THEN
-            IF NOT EXISTS (SELECT FROM fence WHERE writable) THEN
+            IF NOT EXISTS (SELECT FROM siteswitch.fence WHERE writable) THEN
                 RAISE read_only_sql_transaction USING
                     MESSAGE = format('siteswitch refuses this change to %s: this site takes no writes now', TG_TABLE_NAME);
             END IF;
         END IF;
         IF coalesce(current_setting('siteswitch.placings', true), '') = '' THEN  -- Even if no row matched.
-            PERFORM set_config('siteswitch.placings', count::text, true) FROM placings;
+            PERFORM set_config('siteswitch.placings', count::text, true) FROM siteswitch_tables.placings;
             PERFORM pg_current_xact_id(), pg_advisory_xact_lock_shared(21335, -24);  -- These outlast a RESET ALL.
         END IF;
         IF TG_OP IN ('DELETE', 'TRUNCATE') THEN  -- Its commit is acknowledged as a delete, whatever rows it ends with.
             PERFORM pg_advisory_xact_lock_shared(21335, -25);
-            INSERT INTO pending VALUES ('tried', TG_ARGV[0]);  -- So the guard must make that commit too.
+            INSERT INTO siteswitch_tables.pending VALUES ('tried', TG_ARGV[0]);  -- So the guard must make that commit too.
             PERFORM watch();
         END IF;
         IF TG_OP = 'TRUNCATE' THEN
@@ -81,29 +91,29 @@ BEGIN
             RETURN NULL;
         END IF;
         naming := (key_sql(TG_RELID)).naming;
-        EXECUTE 'INSERT INTO pending ' || concat_ws(' UNION ',
+        EXECUTE 'INSERT INTO siteswitch_tables.pending ' || concat_ws(' UNION ',
             CASE WHEN TG_OP <> 'INSERT' THEN format('SELECT ''changed'', $1, %s FROM old_rows t', naming) END,
             CASE WHEN TG_OP <> 'DELETE' THEN format('SELECT ''changed'', $1, %s FROM new_rows t', naming) END)
         USING TG_ARGV[0];
         GET DIAGNOSTICS noted := ROW_COUNT;
         IF TG_OP = 'DELETE' AND noted > 0 THEN  -- If the transaction uses a key again, only this tells that from an edit.
-            EXECUTE format('INSERT INTO pending SELECT ''removed'', $1, %s FROM old_rows t', naming) USING TG_ARGV[0];
+            EXECUTE format('INSERT INTO siteswitch_tables.pending SELECT ''removed'', $1, %s FROM old_rows t', naming) USING TG_ARGV[0];
         ELSIF TG_OP = 'UPDATE' AND noted > 1 THEN  -- So too for a key that its row has left. Both lists have one order.
             EXECUTE format(
-                'INSERT INTO pending SELECT ''removed'', $1, name FROM (
+                'INSERT INTO siteswitch_tables.pending SELECT ''removed'', $1, name FROM (
                      SELECT row_number() OVER (), %1$s FROM old_rows t
                      EXCEPT SELECT row_number() OVER (), %1$s FROM new_rows t) vacated (n, name)', naming) USING TG_ARGV[0];
         END IF;
         -- A snapshot from before a change to the table may show a column's earlier type, and its transaction cannot commit.
-        IF (SELECT whole AND NOT copied FROM adopted WHERE kind = TG_ARGV[0])
+        IF (SELECT whole AND NOT copied FROM siteswitch_tables.adopted WHERE kind = TG_ARGV[0])
             AND NOT (reads_a_snapshot() AND was_redefined(TG_RELID))
         THEN
             IF TG_OP <> 'INSERT' THEN
-                EXECUTE format('INSERT INTO befores SELECT $1, %s, %s FROM old_rows t ON CONFLICT ON CONSTRAINT befores_pkey DO NOTHING',
+                EXECUTE format('INSERT INTO siteswitch_tables.befores SELECT $1, %s, %s FROM old_rows t ON CONFLICT ON CONSTRAINT befores_pkey DO NOTHING',
                                naming, image_sql(TG_RELID)) USING TG_ARGV[0];
             END IF;
             IF TG_OP <> 'DELETE' THEN
-                EXECUTE format('INSERT INTO befores SELECT $1, %s FROM new_rows t ON CONFLICT ON CONSTRAINT befores_pkey DO NOTHING', naming)
+                EXECUTE format('INSERT INTO siteswitch_tables.befores SELECT $1, %s FROM new_rows t ON CONFLICT ON CONSTRAINT befores_pkey DO NOTHING', naming)
                 USING TG_ARGV[0];
             END IF;
         END IF;
@@ -151,7 +161,7 @@ BEGIN
     IF EXISTS (SELECT FROM pending WHERE xid = NEW.xid AND what = 'removed') THEN
         PERFORM renew_tokens(ARRAY(SELECT DISTINCT kind FROM pending WHERE xid = NEW.xid AND what = 'removed'));
     END IF;
-    DELETE FROM pending WHERE xid = NEW.xid;
+    DELETE FROM pending WHERE xid = NEW.xid AND what NOT IN ('altering', 'confined');  -- Code within those can fire this.
     PERFORM set_config('siteswitch.watched', 'off', true);
     RETURN NULL;
 END $$;

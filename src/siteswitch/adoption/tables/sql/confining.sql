@@ -1,5 +1,10 @@
 -- The application's code never runs with the harness's rights. Every statement on an application's table goes through
--- this file, and one that could reach such code is confined: it runs as the table's owner.
+-- this file, and is confined, to run as the table's owner, unless three things are proved:
+--
+-- 1. The table is plain (plain.sql), and stays so until the transaction ends.
+-- 2. Its name means that table, and goes on doing so.
+-- 3. The statement's text names nothing else of the application's, or was made after 1 was proved.
+--
 -- A statement gets names as $1 and images as $2, and returns pairs of a name and an image.
 
 -- An owner may revoke its own rights, and the harness has only the owner's. As a member of that role it can grant them.
@@ -17,13 +22,31 @@ BEGIN
     END IF;
 END $$;
 
--- Whether an expression could do more than compute a value from its row. Only a superuser can make a function in C.
-CREATE FUNCTION is_code(expression pg_node_tree) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+-- Locks the relation itself. PostgreSQL locks by name, and after a wait takes whatever has that name by then.
+-- LOCK takes no sequence. With no mode this locks one as a read does, by a query that is parsed and never planned.
+CREATE FUNCTION hold(of regclass, mode text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    name text;
 BEGIN
-    RETURN expression::text ~ '\{COERCETODOMAIN |:resulttype \d{5,} :resultcollid \d+ :coerceformat ' OR EXISTS (
-        SELECT FROM regexp_matches(expression::text, ':(?:op)?funcid (\d+)', 'g') called (id)
-        JOIN pg_proc p ON p.oid = id[1]::oid JOIN pg_language l ON l.oid = prolang
-        WHERE provolatile <> 'i' OR p.oid >= 16384 AND lanname NOT IN ('c', 'internal'));
+    LOOP
+        name := of;
+        IF name ~ '^\d+$' AND reads_a_snapshot() THEN
+            RAISE serialization_failure USING MESSAGE = 'could not serialize access due to a concurrent DROP';
+        END IF;
+        EXECUTE format(CASE WHEN mode IS NULL THEN 'WITH unused AS (TABLE %s) SELECT' ELSE 'LOCK ONLY %s IN %s MODE' END, name, mode);
+        EXIT WHEN to_regclass(name) = of;
+    END LOOP;
+END $$;
+
+-- A schema is renamed with no lock on its tables. So ALTER SCHEMA commits under this lock, as it does under `code_lock`.
+CREATE TABLE name_lock ();
+
+-- As `hold`, and its name stands still from now on.
+CREATE FUNCTION hold_with_name(of regclass, mode text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM hold(of, mode);
+    LOCK name_lock IN ROW EXCLUSIVE MODE;
+    PERFORM hold(of, mode);
 END $$;
 
 -- Only ever locked: in SHARE mode by a command that adds code, and in ROW EXCLUSIVE mode by a statement that relies on there
@@ -39,25 +62,13 @@ EXCEPTION WHEN lock_not_available THEN
     RETURN false;
 END $$;
 
--- The planner evaluates what is constant in the expressions of a table's indexes and statistics, and of its children's.
-CREATE FUNCTION has_code_for_reads(of regclass) RETURNS boolean LANGUAGE plpgsql AS $$
-BEGIN
-    RETURN EXISTS (SELECT FROM pg_index WHERE indrelid = of AND (is_code(indexprs) OR is_code(indpred)))
-        OR EXISTS (SELECT FROM pg_statistic_ext WHERE stxrelid = of AND is_code(stxexprs))
-        OR EXISTS (SELECT FROM pg_inherits WHERE inhparent = of)
-        OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = of AND atttypid >= 16384 AND (
-            EXISTS (SELECT FROM pg_constraint WHERE conrelid = of AND contype = 'p' AND attnum = ANY (conkey))
-            OR EXISTS (SELECT FROM pg_cast JOIN pg_proc p ON p.oid = castfunc JOIN pg_language l ON l.oid = prolang
-                       WHERE castsource = base_type(atttypid) AND p.oid >= 16384 AND lanname NOT IN ('c', 'internal') OFFSET 0)));
-END $$;
-
 CREATE FUNCTION reading_runs_code(of regclass) RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM take_rights(of);
-    EXECUTE format('LOCK ONLY %s IN ACCESS SHARE MODE', of);
+    PERFORM take_rights(of), hold(of, 'ACCESS SHARE');
     IF NOT holds_off_new_code() THEN  -- It comes first, so that the catalog is read in a later snapshot.
         RETURN true;
     END IF;
+    PERFORM hold(of, 'ACCESS SHARE');  -- Only now does its schema's name stand still.
     RETURN reads_a_snapshot() AND NOT is_known_codeless(of)  -- An older snapshot shows an older catalog.
         OR has_code_for_reads(of);
 END $$;
@@ -68,19 +79,21 @@ BEGIN
     IF reading_runs_code(of) OR reads_a_snapshot() THEN
         RETURN true;
     END IF;
-    RETURN EXISTS (SELECT FROM pg_constraint WHERE conrelid = of AND is_code(conbin))
-        OR EXISTS (SELECT FROM generated_columns WHERE relation = of AND is_code(expression))
-        OR EXISTS (SELECT FROM pg_attribute, types_in(atttypid) part WHERE attrelid = of AND atttypid >= 16384 AND (
-            EXISTS (SELECT FROM pg_constraint WHERE contypid = part AND is_code(conbin) OFFSET 0)
-            OR EXISTS (SELECT FROM pg_range WHERE rngtypid = part AND part >= 16384)
-            OR EXISTS (SELECT FROM pg_cast c WHERE (castsource, casttarget) = (part, part) AND c.oid >= 16384)));
+    RETURN has_code_for_writes(of);
 END $$;
 
--- For one that may fire the table's triggers and rules.
+-- For one that may fire the table's triggers and rules. Nobody can add one behind its lock.
 CREATE FUNCTION changing_runs_code(of regclass) RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
-    RETURN writing_runs_code(of) OR current_setting('session_replication_role') <> 'replica';
+    IF writing_runs_code(of) OR current_setting('session_replication_role') <> 'replica' THEN
+        RETURN true;
+    END IF;
+    PERFORM hold(of, 'ROW EXCLUSIVE');
+    RETURN EXISTS (SELECT FROM replica_hooks(of));
 END $$;
+
+-- SQL may be made before its table is locked, and a name in it may mean another object by the time that it runs.
+CREATE FUNCTION is_marked(statement text) RETURNS boolean LANGUAGE sql STABLE RETURN strpos(statement, code_mark(true)) > 0;
 
 -- The replica's role keeps these from the database's own event triggers.
 CREATE FUNCTION define_quietly(statements text) RETURNS void LANGUAGE plpgsql SET client_min_messages = warning AS $$
@@ -118,6 +131,12 @@ BEGIN
         sources := sources || CASE source.relowner WHEN owner THEN room || '.t' || source.n ELSE source.of::text END;
         PERFORM define_quietly(format('CREATE VIEW %s AS TABLE %s; GRANT SELECT, INSERT, UPDATE, DELETE ON %1$s TO %3$s',
                                       sources[source.n], source.of, owner)) WHERE source.relowner = owner;
+        IF source.relowner = owner AND NOT EXISTS (  -- The view has the harness's rights on whatever had that name.
+            SELECT FROM pg_rewrite w JOIN pg_depend ON (classid, objid) = (w.tableoid, w.oid)
+            WHERE ev_class = sources[source.n]::regclass AND refobjid = source.of)
+        THEN
+            RAISE serialization_failure USING MESSAGE = format('could not serialize access due to a concurrent renaming of %s', source.of);
+        END IF;
     END LOOP;
     PERFORM define_quietly(format(  -- While a schema is open, each GRANT costs a look at every table: `expect_no_exposure`.
         'CREATE FUNCTION %1$s.run(text[], jsonb[]) RETURNS TABLE (name text, image jsonb) LANGUAGE plpgsql SECURITY DEFINER
@@ -151,6 +170,16 @@ BEGIN
     PERFORM FROM run_as(owner, '{}', ARRAY[statements], NULL, NULL, NULL, only_reads => false);
 END $$;
 
+CREATE FUNCTION alter_table(of regclass, change text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM hold_with_name(of, 'ACCESS EXCLUSIVE');
+    IF writing_runs_code(of) THEN
+        PERFORM alter_as(relowner, format('ALTER TABLE %s %s', of, change)) FROM pg_class WHERE oid = of;
+    ELSE
+        EXECUTE format('ALTER TABLE %s %s', of, change);
+    END IF;
+END $$;
+
 -- Runs the statement that has these relations' names between its parts. `settings` are null for one that only reads values.
 -- Any other gets them, and if it runs code, the application's search path.
 CREATE FUNCTION run_on(relations regclass[], parts text[], names text[], images jsonb[], settings jsonb, runs_code boolean,
@@ -158,25 +187,33 @@ CREATE FUNCTION run_on(relations regclass[], parts text[], names text[], images 
 RETURNS TABLE (name text, image jsonb) LANGUAGE plpgsql WITH SETTINGS AS $$
 DECLARE
     owner regrole := (SELECT relowner FROM pg_class WHERE oid = relations[1]);
-    statement text := joined(parts, relations::text[]);
+    statement text;
 BEGIN
+    runs_code := runs_code OR is_marked(array_to_string(parts, ''));
+    IF runs_code AND pg_has_role(owner::oid, current_user, 'MEMBER') THEN  -- It has the harness's rights, but the other table's may not.
+        owner := coalesce((SELECT relowner FROM pg_class WHERE oid = relations[2] AND CASE
+                           WHEN NOT pg_has_role(relowner, current_user, 'MEMBER') THEN reading_runs_code(oid) END), owner);
+    END IF;
     IF runs_code AND settings IS NOT NULL THEN
         settings := settings || jsonb_build_object('search_path', search_path_of(
             relations[1], triggers_too => NOT only_reads AND current_setting('session_replication_role') <> 'replica'));
     END IF;
     IF runs_code AND NOT pg_has_role(owner::oid, current_user, 'MEMBER') THEN
         RETURN QUERY SELECT * FROM run_as(owner, relations, parts, names, images, settings, only_reads);
-    ELSE
-        PERFORM set_config(key, value, true) FROM jsonb_each_text(settings);
-        RETURN QUERY EXECUTE statement USING names, images;
+        RETURN;
+    ELSIF runs_code THEN
+        PERFORM hold_with_name(of, NULL) FROM unnest(relations) of;
     END IF;
+    statement := joined(parts, relations::text[]);
+    PERFORM set_config(key, value, true) FROM jsonb_each_text(settings);
+    RETURN QUERY EXECUTE statement USING names, images;
 END $$;
 
 -- It reads in its caller's snapshot, unless it is confined.
 CREATE FUNCTION read_table(before text, of regclass, after text, names text[] DEFAULT NULL)
 RETURNS TABLE (name text, image jsonb) LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    IF reading_runs_code(of) THEN
+    IF reading_runs_code(of) OR is_marked(before || after) THEN
         RETURN QUERY SELECT * FROM run_on(ARRAY[of], ARRAY[before, after], names, NULL, NULL, true, only_reads => true);
     ELSE
         RETURN QUERY EXECUTE before || of || after USING names;
@@ -197,4 +234,18 @@ CREATE FUNCTION change_table(before text, of regclass, after text, names text[],
 LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM FROM run_on(ARRAY[of], ARRAY[before, after || ' RETURNING NULL::text, NULL::jsonb'], names, images, '{}', changing_runs_code(of));
+END $$;
+
+-- It waits for no ALTER SCHEMA, since each insert reads its sequences.
+CREATE FUNCTION read_sequence(sequence regclass, OUT last numeric, OUT is_called boolean) LANGUAGE plpgsql AS $$
+BEGIN
+    BEGIN
+        LOCK name_lock IN ROW EXCLUSIVE MODE NOWAIT;
+    EXCEPTION WHEN lock_not_available THEN
+        SELECT name::numeric, image::boolean INTO last, is_called FROM run_on(
+            ARRAY[sequence], ARRAY['SELECT last_value::text, to_jsonb(is_called) FROM ', ''], NULL, NULL, NULL, true, only_reads => true);
+        RETURN;
+    END;
+    PERFORM hold(sequence, NULL);
+    EXECUTE format('SELECT last_value, is_called FROM %s', sequence) INTO last, is_called;
 END $$;

@@ -5,11 +5,12 @@
 -- A transaction can become so after it has queued our triggers. They then leave their rows in `pending` to an auditor.
 CREATE FUNCTION is_read_only() RETURNS boolean LANGUAGE sql STABLE RETURN current_setting('transaction_read_only')::boolean;
 
+-- As in `capture`, a bare name could be that of a transition table.
 CREATE FUNCTION queue_first() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
 BEGIN
-    IF NOT EXISTS (SELECT FROM pending WHERE xid = pg_current_xact_id() AND what = 'round') THEN
+    IF NOT EXISTS (SELECT FROM siteswitch_tables.pending WHERE xid = pg_current_xact_id() AND what = 'round') THEN
         SET CONSTRAINTS siteswitch_tables.round DEFERRED;
-        INSERT INTO pending VALUES ('round');
+        INSERT INTO siteswitch_tables.pending VALUES ('round');
     END IF;
     PERFORM watch();  -- The trigger of a table that is left out may change an adopted one.
     RETURN NULL;
@@ -89,8 +90,12 @@ END $$;
 
 CREATE FUNCTION make_twin(in_table text, in_schema oid, of_name name, deferred boolean) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-    host text := format('%s.%I', in_schema::regnamespace, in_table);
+    host text;
 BEGIN
+    -- The schema's owner could put a table of its own in the place of ours.
+    LOCK name_lock IN ROW EXCLUSIVE MODE;
+    PERFORM hold(relation, 'SHARE ROW EXCLUSIVE') FROM twin_tables WHERE (home, name) = (in_schema, in_table);
+    host := format('%s.%I', in_schema::regnamespace, in_table);
     IF NOT EXISTS (SELECT FROM twin_tables WHERE (home, name) = (in_schema, in_table)) THEN
         EXECUTE format('CREATE UNLOGGED TABLE %1$s (); GRANT SELECT, INSERT ON %1$s TO PUBLIC; ALTER TABLE %1$s OWNER TO %2$s',
                        host, (SELECT nspowner::regrole FROM pg_namespace WHERE nspname = 'siteswitch_tables'));
@@ -212,7 +217,7 @@ END $$;
 
 CREATE FUNCTION watch_deferred_triggers() RETURNS void LANGUAGE plpgsql WITH SETTINGS AS $$
 BEGIN
-    DELETE FROM pending WHERE what IN ('watch', 'round');
+    DELETE FROM pending WHERE what IN ('watch', 'round', 'altering');
     PERFORM keep_twins(wanted => true);
     PERFORM give_queue_first(NULL);
 END $$;

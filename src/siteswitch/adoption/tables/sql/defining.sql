@@ -1,35 +1,21 @@
 -- The event triggers for definitions other than a table's columns, which altering.sql watches.
 --
--- They fire for every object of the database. So they read only the catalogs until a command is known to bear on an
--- adopted table, and do nothing amid a restore that has dropped any of the event triggers.
+-- They fire for every object of the database, and do nothing amid a restore that has dropped any of the event triggers.
 
 -- These commands can give a table code, and take no lock on it that conflicts with a read's. So each commits under a lock
 -- that `reading_runs_code` must get as well: a statement that is not confined finds the catalog as its planner will.
 CREATE FUNCTION lock_if_adding_code(tag text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-    IF tag IN ('CREATE STATISTICS', 'CREATE CAST', 'ALTER DOMAIN', 'ALTER TYPE')
+    IF tag = 'ALTER SCHEMA' THEN
+        LOCK code_lock, name_lock IN SHARE MODE;
+    ELSIF tag IN ('CREATE STATISTICS', 'CREATE CAST', 'ALTER DOMAIN', 'ALTER TYPE')
         OR EXISTS (SELECT FROM pg_event_trigger_ddl_commands() JOIN pg_inherits ON inhrelid = objid
                    JOIN pg_class p ON p.oid = inhparent WHERE classid = p.tableoid AND relkind = 'r')
-        OR tag = 'CREATE INDEX' AND EXISTS (
+        OR tag <> 'ALTER TABLE' AND EXISTS (
             SELECT FROM pg_event_trigger_ddl_commands() JOIN pg_index ON indexrelid = objid JOIN pg_class t ON t.oid = indrelid
             WHERE relpersistence <> 't' AND (is_code(indexprs) OR is_code(indpred)))
     THEN
         LOCK code_lock IN SHARE MODE;
-    END IF;
-END $$;
-
--- `watch_altering` refuses the usual ways to make a child, and does not fire for these.
-CREATE FUNCTION expect_no_child() RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-    parent regclass;
-BEGIN
-    SELECT inhparent INTO parent FROM pg_event_trigger_ddl_commands() JOIN pg_inherits ON inhrelid = objid
-    JOIN pg_trigger ON (tgrelid, tgname) = (inhparent, 'siteswitch_insert')
-    WHERE classid = 'pg_class'::regclass AND position('\000t\000'::bytea IN tgargs) > 0;
-    IF FOUND THEN
-        RAISE insufficient_privilege USING
-            MESSAGE = format('siteswitch refuses to make a partition or a child of %s: its rows would not be copied', parent),
-            HINT = 'Run `siteswitch adopt --remove` for that table first.';
     END IF;
 END $$;
 
@@ -44,7 +30,7 @@ BEGIN
         IF TG_TAG NOT IN (
             'ALTER TABLE', 'CREATE INDEX', 'ALTER INDEX', 'CREATE TRIGGER', 'ALTER TRIGGER', 'CREATE POLICY', 'ALTER POLICY',
             'CREATE RULE', 'ALTER RULE', 'CREATE FUNCTION', 'CREATE STATISTICS', 'CREATE CAST', 'ALTER DOMAIN', 'ALTER TYPE',
-            'CREATE TABLE', 'CREATE SCHEMA', 'CREATE FOREIGN TABLE', 'ALTER FOREIGN TABLE')
+            'CREATE TABLE', 'CREATE SCHEMA', 'CREATE FOREIGN TABLE', 'ALTER FOREIGN TABLE', 'ALTER SCHEMA', 'CREATE SEQUENCE', 'ALTER SEQUENCE')
         THEN
             RETURN;
         END IF;
@@ -59,13 +45,13 @@ BEGIN
     ELSIF TG_EVENT = 'ddl_command_start' THEN
         PERFORM note_generating_functions();
     ELSIF TG_EVENT = 'sql_drop' THEN
-        PERFORM unlist_dropped_rules() WHERE EXISTS (
+        PERFORM expect_triggers_kept(), unlist_dropped_rules() WHERE EXISTS (
             SELECT FROM pg_event_trigger_dropped_objects()
             WHERE object_type IN ('table constraint', 'index', 'trigger', 'policy', 'rule') AND NOT is_temporary);
     ELSIF TG_TAG = 'CREATE FUNCTION' THEN
         PERFORM expect_same_generating_functions();
     ELSE
-        PERFORM expect_no_child() WHERE TG_TAG IN ('CREATE SCHEMA', 'CREATE FOREIGN TABLE', 'ALTER FOREIGN TABLE');
+        PERFORM expect_kept(defined) FROM defined_relations() defined WHERE defined <> '{}';
         PERFORM lock_if_adding_code(TG_TAG);
         PERFORM list_defined_rules();
         PERFORM watch_defined_constraints() WHERE TG_TAG IN ('CREATE TRIGGER', 'ALTER TABLE', 'CREATE TABLE', 'CREATE SCHEMA');

@@ -10,8 +10,7 @@ CREATE TABLE spellings (type regtype, spelling text, member text NOT NULL, PRIMA
 CREATE FUNCTION watched_members(OUT type oid, OUT number bigint, OUT spelling text) RETURNS SETOF record LANGUAGE sql STABLE AS $$
     SELECT part, m.* FROM (
         SELECT DISTINCT types_in(atttypid) FROM (
-            SELECT DISTINCT atttypid FROM pg_trigger JOIN pg_attribute ON attrelid = tgrelid
-            WHERE tgname = 'siteswitch_insert' AND position('\000t\000'::bytea IN tgargs) > 0 AND atttypid >= 16384) own
+            SELECT DISTINCT atttypid FROM adopted JOIN pg_attribute ON attrelid = relation WHERE enforced AND atttypid >= 16384) own
     ) used (part), LATERAL (
         SELECT oid::bigint, 'the label ' || quote_literal(enumlabel::text) FROM pg_enum WHERE enumtypid = part
         UNION ALL
@@ -19,13 +18,14 @@ CREATE FUNCTION watched_members(OUT type oid, OUT number bigint, OUT spelling te
         WHERE attrelid = (SELECT typrelid FROM pg_type WHERE oid = part) AND attnum > 0 AND NOT attisdropped) m
 $$;
 
-CREATE FUNCTION note_members() RETURNS void LANGUAGE sql AS $$
-    SELECT set_config('siteswitch.members', coalesce(jsonb_agg(m), '[]')::text, true) FROM watched_members() m
-$$;
+-- What `watch_altering` saw as the innermost command began.
+CREATE FUNCTION before_altering() RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (SELECT name FROM pending WHERE xid = pg_current_xact_id() AND what = 'altering' ORDER BY length(kind) DESC, kind DESC LIMIT 1)::jsonb;
+END $$;
 
 CREATE FUNCTION members_before(OUT type oid, OUT number bigint, OUT spelling text) RETURNS SETOF record LANGUAGE sql STABLE AS $$
-    SELECT * FROM jsonb_to_recordset(nullif(current_setting('siteswitch.members', true), '')::jsonb)
-        m (type oid, number bigint, spelling text)
+    SELECT * FROM jsonb_to_recordset(before_altering()->'members') m (type oid, number bigint, spelling text)
 $$;
 
 -- At the end of a command. A restore renumbers the members, so the record knows each by a name of its own.

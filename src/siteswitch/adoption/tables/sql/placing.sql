@@ -53,6 +53,7 @@ END $$;
 -- The settings `siteswitch.computed` and `siteswitch.unchanged` are no session's. See generated.sql.
 CREATE FUNCTION put_rows(of regclass, names text[], images jsonb[], settings jsonb[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
+    runs_code boolean := changing_runs_code(of);  -- Before any SQL is made that names its columns' types.
     matching text := (key_sql(of)).matching;
     renumbered text := (
         SELECT string_agg(format('t.%I::text <> s.image->>%L', name, name), ' OR ') FROM columns
@@ -101,13 +102,14 @@ BEGIN
             'WITH siteswitch_found AS (UPDATE ',
             format(' t SET %s FROM unnest($1, $2) s (name, image) WHERE %s RETURNING s.name) INSERT INTO ', updating, matching)]
         END || inserting;
+        runs_code := runs_code OR uses_defaults OR part.mixed;  -- Once any has run, it may have defined more.
         IF part.mixed THEN  -- The table's name has to become a text, and its row type has the same one.
             PERFORM run_on(ARRAY[of], ARRAY[
                 format('SELECT * FROM siteswitch_tables.under_settings(pg_catalog.concat(%L, pg_catalog.pg_typeof(NULL::', parts[1]),
                 format('), %L, pg_catalog.pg_typeof(NULL::', parts[2]), format('), %L), $1, $2)', parts[3])],
                 part.names, part.images || part.settings, '{}', runs_code => true);
         ELSE
-            PERFORM run_on(ARRAY[of], parts, part.names, part.images, part.settings[1], changing_runs_code(of) OR uses_defaults);
+            PERFORM run_on(ARRAY[of], parts, part.names, part.images, part.settings[1], runs_code);
         END IF;
     END LOOP;
 END $$;
@@ -254,10 +256,7 @@ BEGIN
     SELECT string_agg(format('ALTER TABLE %s DISABLE %s %I', of, what, name), ';'),
            string_agg(format('ALTER TABLE %s ENABLE %s %s %I',
                              of, CASE mode WHEN 'A' THEN 'ALWAYS' ELSE 'REPLICA' END, what, name), ';')
-    INTO disabling, enabling
-    FROM (SELECT 'TRIGGER', tgname, tgenabled FROM pg_trigger WHERE tgrelid = of AND tgfoid <> 'siteswitch_tables.capture'::regproc
-          UNION ALL SELECT 'RULE', rulename, ev_enabled FROM pg_rewrite WHERE ev_class = of) own (what, name, mode)
-    WHERE mode IN ('A', 'R');
+    INTO disabling, enabling FROM replica_hooks(of);
     EXECUTE coalesce(disabling, '');
     PERFORM swap_settings(usual);
     RETURN coalesce(enabling, '');
@@ -281,8 +280,7 @@ BEGIN
     LOOP
         BEGIN
             IF EXISTS (SELECT FROM pg_class WHERE oid = of) THEN  -- Nobody can add a trigger behind this lock.
-                PERFORM take_rights(of);
-                EXECUTE format('LOCK %s IN ROW EXCLUSIVE MODE', of);
+                PERFORM take_rights(of), hold(of, 'ROW EXCLUSIVE');
             END IF;
             INSERT INTO pending VALUES ('fitting', of_kind);
             enabling := silence(of);
@@ -442,6 +440,8 @@ CREATE FUNCTION standing(
     keys bytea[], versions bigint[],
     OUT unapplied bigint[], OUT tokens jsonb, OUT unfinished text[], OUT problem text, OUT gaps boolean, OUT undead boolean
 ) LANGUAGE plpgsql STABLE WITH SETTINGS AS $$
+DECLARE
+    lacking text;
 BEGIN
     -- `pg_restore --clean` drops these first, and the heads then move without the tables.
     IF (SELECT count(*) < 2 FROM pg_trigger
@@ -477,10 +477,14 @@ BEGIN
         problem := misnamed_columns();
         gaps := true;
     END IF;
-    IF EXISTS (SELECT FROM adopted WHERE enforced AND verified->>'table' <> relation::oid::text
-               AND EXISTS (SELECT FROM pg_class WHERE oid = relation OFFSET 0))
-    THEN
-        problem := 'its tables have been restored from a dump, and the auditors have yet to see that they have their rows';
+    SELECT CASE WHEN verified->>'table' <> relation::oid::text
+                THEN 'its tables have been restored from a dump, and the auditors have yet to see that they have their rows'
+                ELSE format('a crash has emptied %s, which is unlogged, and the auditors have yet to put its rows back', substr(kind, 7)) END
+    INTO lacking FROM adopted, LATERAL (SELECT relpersistence FROM pg_class WHERE oid = relation OFFSET 0) c
+    WHERE enforced AND (verified->>'table' <> relation::oid::text OR CASE
+        WHEN relpersistence = 'u' THEN pg_relation_size(relation) = 0 AND EXISTS (SELECT FROM live_heads(kind)) END) LIMIT 1;
+    IF FOUND THEN
+        problem := lacking;
         gaps := true;
     END IF;
     IF EXISTS (SELECT FROM forgotten_changes()) THEN

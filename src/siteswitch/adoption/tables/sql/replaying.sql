@@ -62,8 +62,7 @@ DECLARE
     of regclass;
 BEGIN
     FOR of IN SELECT unnest(written) UNION SELECT unnest(ARRAY[child, parent]) FROM unnest(joined) LOOP
-        PERFORM take_rights(of);
-        EXECUTE format('LOCK %s IN SHARE MODE', of);
+        PERFORM take_rights(of), hold(of, 'SHARE');
     END LOOP;
     IF EXISTS (SELECT FROM unnest(missed) m WHERE data <> '' AND head_image(kind, m.name) IS NULL) AND EXISTS (
         SELECT FROM bookmarks b WHERE substring(b.name FROM '^rows deleted since (\d+)$')::bigint >= since)

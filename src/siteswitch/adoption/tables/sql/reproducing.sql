@@ -92,10 +92,15 @@ DECLARE
     flaws text[];
     digests jsonb;
     keeping boolean;
+    runs_code boolean;
     tried jsonb[];
 BEGIN
     IF flaw IS NULL THEN
         RETURN NULL;
+    END IF;
+    runs_code := writing_runs_code(of);
+    IF NOT runs_code THEN  -- What the first text named may have been dropped from the table since.
+        flaw := coalesce(flaw_sql(of, checked), 'NULL::text');
     END IF;
     SELECT jsonb_object_agg(name, jsonb_build_object('siteswitch.computed', c.digests)) INTO digests FROM computed(of, names) c;
     FOR keeping, settings IN
@@ -113,7 +118,7 @@ BEGIN
         INTO result, names, flaws
         FROM run_on(ARRAY[of], ARRAY[format('SELECT s.name, to_jsonb((SELECT %s FROM ', flaw),
                                      format(' t WHERE %s)) FROM unnest($1, $2) s (name, image)', (key_sql(of)).matching)],
-                    names, tried, settings, writing_runs_code(of), only_reads => true);
+                    names, tried, settings, runs_code, only_reads => true);
         IF names IS NULL THEN
             RETURN result;
         END IF;

@@ -91,14 +91,7 @@ END $$;
 -- At the end of a command that may have added or renamed a rule.
 CREATE FUNCTION list_defined_rules() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM list_rules(tgrelid) FROM pg_trigger WHERE tgname = 'siteswitch_insert' AND tgrelid = ANY (ARRAY(
-        SELECT CASE classid
-            WHEN 'pg_class'::regclass THEN coalesce((SELECT indrelid FROM pg_index WHERE indexrelid = objid), objid)
-            WHEN 'pg_constraint'::regclass THEN (SELECT conrelid FROM pg_constraint WHERE oid = objid)
-            WHEN 'pg_trigger'::regclass THEN (SELECT t.tgrelid FROM pg_trigger t WHERE t.oid = objid)
-            WHEN 'pg_policy'::regclass THEN (SELECT polrelid FROM pg_policy WHERE oid = objid)
-            WHEN 'pg_rewrite'::regclass THEN (SELECT ev_class FROM pg_rewrite WHERE oid = objid) END
-        FROM pg_event_trigger_ddl_commands()));
+    PERFORM list_rules(relation) FROM adopted WHERE relation::oid = ANY (defined_relations());
 END $$;
 
 -- Every dump begins by setting these. A migration tool may set one or two.
@@ -118,7 +111,7 @@ BEGIN
         -- No dump drops a column, or an index concurrently. Such an index is also past saving by now.
         OR EXISTS (SELECT FROM pg_event_trigger_dropped_objects() WHERE object_type = 'table column')
         OR current_query() ~* '\mDROP\s+INDEX\s+CONCURRENTLY\M'
-        -- The harness's own: see `yield_added_keys` and `put_committed_rows`.
+        -- The harness's own: see `alter_added_key` and `put_committed_rows`.
         OR current_setting('siteswitch.yielding', true) = 'on'
         OR EXISTS (SELECT FROM pending WHERE xid = pg_current_xact_id() AND what = 'confined')) IS TRUE;
 END $$;

@@ -14,23 +14,15 @@ JOIN columns c ON (c.relation, c.number) = (d.refobjid, d.refobjsubid)
 WHERE d.classid = 'pg_class'::regclass AND d.refclassid = 'pg_class'::regclass AND d.deptype IN ('a', 'i');
 
 CREATE FUNCTION next_number(sequence regclass) RETURNS numeric LANGUAGE plpgsql AS $$
-DECLARE
-    result numeric;
 BEGIN
-    EXECUTE format('SELECT last_value::numeric + CASE WHEN is_called THEN seqincrement ELSE 0 END
-                    FROM %s, pg_sequence WHERE seqrelid = $1', sequence) INTO result USING sequence;
-    RETURN result;
+    RETURN (SELECT last + CASE WHEN is_called THEN seqincrement ELSE 0 END FROM read_sequence(sequence), pg_sequence WHERE seqrelid = sequence);
 END $$;
 
 -- The highest number that it has handed out, or been set past. Unlike `pg_sequence_last_value`, this does not take the
 -- lock by which a commit finds the sequences that its transaction has used.
 CREATE FUNCTION last_number(sequence regclass) RETURNS bigint LANGUAGE plpgsql AS $$
-DECLARE
-    result bigint;
 BEGIN
-    EXECUTE format('SELECT greatest(last_value::numeric - (NOT is_called)::integer, -9223372036854775808) FROM %s', sequence)
-    INTO result;
-    RETURN result;
+    RETURN (SELECT greatest(last - (NOT is_called)::integer, -9223372036854775808) FROM read_sequence(sequence));
 END $$;
 
 CREATE FUNCTION highest_drawn(of regclass) RETURNS bigint LANGUAGE plpgsql AS $$
@@ -158,7 +150,8 @@ DECLARE
     upcoming numeric;
 BEGIN
     IF (s.seqincrement, s.seqcache) <> (2, 1) THEN
-        IF lockable IS NOT TRUE THEN
+        -- A client may take a block of numbers for each draw, so another increment is never changed. `check` names it.
+        IF lockable IS NOT TRUE OR s.seqincrement NOT IN (1, 2) THEN
             RETURN NULL;
         END IF;
         EXECUTE format('ALTER SEQUENCE %s INCREMENT BY 2 CACHE 1', sequence);

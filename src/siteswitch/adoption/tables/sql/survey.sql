@@ -32,7 +32,8 @@ SELECT name, t.oid,
         AS cascades,
     ARRAY(SELECT d.refobjid FROM pg_attrdef a JOIN pg_depend d ON (d.classid, d.objid) = (a.tableoid, a.oid)
           JOIN pg_sequence ON seqrelid = d.refobjid WHERE adrelid = t.oid AND seqrelid NOT IN (SELECT objid FROM owned)) AS draws_on,
-    relpersistence = 'u' AS is_unlogged,
+    relpersistence = 'u' OR EXISTS (SELECT FROM owned JOIN pg_class s ON s.oid = objid WHERE refobjid = t.oid AND s.relpersistence = 'u')
+        AS is_unlogged,
     ARRAY(SELECT problem FROM (VALUES
         (NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = t.oid AND contype = 'p'),
          'has no primary key. Run `adopt --add-keys`, or leave the table out.'),
@@ -64,9 +65,6 @@ SELECT name, t.oid,
                      NOT has_schema_privilege(relowner, object.schema::regnamespace, 'USAGE')
                      OR used.refclassid = 'pg_proc'::regclass AND NOT has_function_privilege(relowner, used.refobjid, 'EXECUTE') END),
          'has a function or a type that its owner may not use. Grant the owner EXECUTE on the function, and USAGE on the schema.'),
-        (relpersistence = 'u' AND EXISTS (
-            SELECT FROM pg_trigger WHERE (tgrelid, tgname) = (t.oid, 'siteswitch_insert') AND position('\000t\000'::bytea IN tgargs) > 0),
-         'has been made unlogged, so a crash would empty it. Set it LOGGED.'),
         (EXISTS (SELECT FROM pg_constraint WHERE conrelid = t.oid
                  AND (contype = 'x' AND condeferrable OR contype = 'f' AND to_jsonb(pg_constraint) @> '{"conperiod": true}')),
          'has a deferrable exclusion constraint or a temporal foreign key, which a repair cannot check.'),

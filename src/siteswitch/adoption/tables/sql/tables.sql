@@ -42,8 +42,8 @@ CREATE TABLE removals (kind text, token uuid DEFAULT gen_random_uuid(), PRIMARY 
 CREATE TABLE notes (key bytea, version bigint, body jsonb NOT NULL, arrived boolean NOT NULL, PRIMARY KEY (key, version));
 
 -- When the tables were last known not to be as the writer had them, in microseconds since 1970; and how many times rows
--- have been placed. See `began_in_time`.
-CREATE UNLOGGED SEQUENCE trailed_at;
+-- have been placed. See `began_in_time`. PostgreSQL 16 and 17 can promote a replica with an unlogged sequence unreadable.
+CREATE SEQUENCE trailed_at;
 CREATE TABLE placings AS SELECT 0::bigint AS count;
 
 -- Numbers that each sequence has reached, here or at the other site. Only the highest counts, but each transaction adds a
@@ -53,6 +53,7 @@ CREATE INDEX ON drawn (sequence, number);
 
 -- What each open transaction has left to do. As a table, it follows savepoints.
 --   changed, observed  the application changed a row; or a table that is only observed, and `name` says how
+--   altering           see altering.sql
 --   arrived, removed   a head changed by other means; the kind's token must change
 --   codeless           see codeless.sql
 --   confined           code runs as the role `kind`, within `name` other such calls
@@ -210,6 +211,9 @@ CREATE FUNCTION from_text_sql(value text, type oid) RETURNS text LANGUAGE sql ST
 RETURN format(CASE WHEN is_user_made(type) THEN '(SELECT v FROM jsonb_to_record(jsonb_build_object(''v'', %s::text)) r (v %s))'
               ELSE '%s::%s' END, '(' || coalesce(value, 'NULL') || ')', format_type(type, -1));
 
+-- For SQL that names a type or an operator of the application's. Any statement that has this mark is confined.
+CREATE FUNCTION code_mark(is_due boolean) RETURNS text LANGUAGE sql IMMUTABLE RETURN CASE WHEN is_due THEN '/* code */' ELSE '' END;
+
 -- SQL for the name of row `t`, for finding `t` by `s.name`, and for the order of the primary key and a place in it.
 -- A name from before the key was changed may be anything, and finds no row but one of that very name.
 -- Naming uses no cast, whatever the key's type. Matching also holds under the settings that a revision carries.
@@ -226,10 +230,12 @@ BEGIN
                              WHEN 'date'::regtype THEN 'to_jsonb(t.%I) #>> ''{}'''
                              WHEN 'bpchar'::regtype THEN 't.%I::text' ELSE 'concat(t.%I)' END, c.name), ', ' ORDER BY place),
            string_agg(format('t.%I', c.name), ', ' ORDER BY place),
-           string_agg(format('CASE WHEN pg_input_is_valid(%1$s, %2$L) THEN %1$s::%2$s END', part, c.type), ', ' ORDER BY place)
+           string_agg(format('CASE WHEN pg_input_is_valid(%1$s, %2$L) THEN %1$s::%2$s END%3$s', part, c.type,
+                             code_mark(declared >= 16384)), ', ' ORDER BY place)
     INTO whole, naming, steady, ordering, named
     FROM pg_constraint, unnest(conkey) WITH ORDINALITY k (number, place), columns c,
-         base_type((SELECT atttypid FROM pg_attribute WHERE (attrelid, attnum) = (of, k.number))) base,
+         LATERAL (SELECT atttypid FROM pg_attribute WHERE (attrelid, attnum) = (of, k.number) OFFSET 0) a (declared),
+         base_type(declared) base,
          format(CASE cardinality(conkey) WHEN 1 THEN 's.name'
                 ELSE '(CASE WHEN pg_input_is_valid(s.name, ''jsonb'') THEN s.name::jsonb->>%s END)' END, place - 1) part
     WHERE conrelid = of AND contype = 'p' AND (c.relation, c.number) = (of, k.number);

@@ -13,13 +13,15 @@ $$;
 
 CREATE FUNCTION note_truncated(of regclass, of_kind text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-    IF (SELECT copied AND NOT rekeyed FROM adopted JOIN changes USING (kind) WHERE kind = of_kind) IS NOT TRUE THEN
+    IF reads_a_snapshot() AND was_redefined(of) THEN  -- The snapshot would show the table's earlier row in the catalog too.
+        RAISE serialization_failure USING
+            MESSAGE = format('could not serialize access due to a concurrent change to the table %s', substr(of_kind, 7));
+    ELSIF (SELECT copied AND NOT rekeyed FROM adopted JOIN changes USING (kind) WHERE kind = of_kind) IS NOT TRUE THEN
         RAISE insufficient_privilege USING
             MESSAGE = format('siteswitch refuses TRUNCATE on %s until `adopt` has copied it under its present key', substr(of_kind, 7)),
             HINT = 'Use DELETE, or run `siteswitch adopt` first.';
     END IF;
-    PERFORM take_rights(of);
-    EXECUTE format('LOCK ONLY %s IN ROW EXCLUSIVE MODE', of);  -- By this, `vet_commit` knows a table that was written to.
+    PERFORM take_rights(of), hold(of, 'ROW EXCLUSIVE');  -- By this, `vet_commit` knows a table that was written to.
     IF reads_a_snapshot() THEN
         PERFORM keep('truncated', coalesce(kept('truncated'), '{}') || jsonb_build_object(of_kind, digest_of_heads(of_kind)));
     END IF;

@@ -1,18 +1,28 @@
 -- What a table's owner can change behind the triggers' back.
 
--- The adopted tables whose triggers are not as `adopt` left them. ENABLE TRIGGER does not put them back as they were,
--- so a table stays here until `adopt` has compared its rows. `blind` says that a change made now would go unseen.
--- Nor do they fire for a change that is made through a parent table.
+CREATE FUNCTION is_own_name(trigger_name text) RETURNS boolean LANGUAGE sql IMMUTABLE
+RETURN trigger_name IN ('siteswitch_numbers', 'siteswitch_insert', 'siteswitch_update', 'siteswitch_delete', 'siteswitch_truncate',
+                        'siteswitch_applied');
+
+-- Whether it is one that `adopt` has given this enforced table, in any mode.
+CREATE FUNCTION is_trigger_of(t pg_trigger, kind text) RETURNS boolean LANGUAGE sql STABLE
+RETURN is_own_trigger(t) AND t.tgtype <> 34 AND t.tgargs = convert_to(kind, getdatabaseencoding()) || '\000t\000'::bytea;
+
+CREATE FUNCTION is_as_adopted(t pg_trigger, kind text) RETURNS boolean LANGUAGE sql STABLE
+RETURN is_trigger_of(t, kind) AND t.tgenabled = CASE t.tgname WHEN 'siteswitch_applied' THEN 'R' ELSE 'A' END::"char";
+
+-- The adopted tables that are not as `adopt` left them, which takes a superuser or an earlier release: see keeping.sql.
+-- ENABLE TRIGGER does not put the triggers back as they were, so a table stays here until `adopt` has compared its rows.
+-- `blind` says that a change made now would go unseen, as through a parent table, or be built on rows that a crash has taken.
 CREATE VIEW unwatched AS
-SELECT kind, relation,
-       count(*) FILTER (WHERE tgenabled = 'A' OR tgenabled = 'O' AND current_setting('session_replication_role') <> 'replica') < 4
-           OR has_parent AS blind,
-       has_parent
-FROM adopted CROSS JOIN LATERAL (SELECT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = relation OFFSET 0)) p (has_parent)
-LEFT JOIN pg_trigger ON tgrelid = relation AND tgname = ANY (
-    '{siteswitch_insert,siteswitch_update,siteswitch_delete,siteswitch_truncate}')
-WHERE enforced AND relation IS NOT NULL
-GROUP BY kind, relation, has_parent HAVING count(*) FILTER (WHERE tgenabled = 'A') < 4 OR has_parent;
+SELECT kind, relation, firing < 4 OR has_parent OR is_unlogged AS blind, has_parent, is_unlogged
+FROM adopted, LATERAL (
+    SELECT count(*) FILTER (WHERE tgenabled = 'A') AS always,
+           count(*) FILTER (WHERE tgenabled = 'A' OR tgenabled = 'O' AND current_setting('session_replication_role') <> 'replica') AS firing,
+           EXISTS (SELECT FROM pg_inherits WHERE inhrelid = relation OFFSET 0) AS has_parent,
+           EXISTS (SELECT FROM pg_class WHERE oid = relation AND relpersistence = 'u' OFFSET 0) AS is_unlogged
+    FROM pg_trigger t WHERE tgrelid = relation AND tgtype & 3 = 0 AND is_trigger_of(t, kind)) triggers
+WHERE enforced AND relation IS NOT NULL AND (always < 4 OR has_parent OR is_unlogged);
 
 -- What a migration may change with no trigger seeing it. A rewrite makes a new file, and so does VACUUM FULL, which
 -- unlike a migration leaves the columns' rows in the catalog as they were. Null if the table has been dropped.
@@ -107,7 +117,9 @@ BEGIN
         RETURN;
     END IF;
     FOR c IN SELECT * FROM adopted, description(relation) present WHERE enforced AND present IS NOT NULL LOOP
-        IF c.verified->'table' <> c.present->'table' THEN  -- It has been restored, and is not served until it is noted.
+        IF c.verified->'table' <> c.present->'table'  -- It has been restored, and is not served until it is noted.
+            OR (SELECT relpersistence = 'u' FROM pg_class WHERE oid = c.relation)  -- A crash empties such a table.
+        THEN
             PERFORM refill_if_emptied(c.kind);
         END IF;
         IF c.verified IS NULL THEN
@@ -175,15 +187,17 @@ LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
 DECLARE
     written regclass[];
     altered regclass[];
+    emptiable regclass[];
     touched oid[];
     defines boolean;
 BEGIN
     SELECT array_agg(relation) FILTER (WHERE mode = 'RowExclusiveLock'),
            array_agg(relation) FILTER (WHERE mode IN ('ShareRowExclusiveLock', 'AccessExclusiveLock') AND locktype = 'relation'),
+           array_agg(relation) FILTER (WHERE mode = 'AccessExclusiveLock' AND locktype = 'relation'),
            array_agg(relation) FILTER (WHERE mode NOT IN ('AccessShareLock', 'RowShareLock') AND locktype = 'relation'),
            bool_or(locktype = 'advisory' AND objid = (-25)::oid),
            bool_or(locktype = 'advisory' AND objid = (-31)::oid)  -- See `watch_defining`.
-    INTO written, altered, touched, deletes, defines FROM pg_locks
+    INTO written, altered, emptiable, touched, deletes, defines FROM pg_locks
     WHERE pid = pg_backend_pid() AND (locktype = 'relation' OR (locktype, classid) = ('advisory', 21335));
     IF EXISTS (SELECT FROM pending WHERE xid = pg_current_xact_id() AND what = 'changed') THEN
         PERFORM keep('partial', to_jsonb(defines OR EXISTS (
@@ -191,10 +205,17 @@ BEGIN
               AND relnamespace NOT IN ('siteswitch'::regnamespace, 'siteswitch_tables'::regnamespace)
               AND relname !~ '^siteswitch_twins' AND NOT EXISTS (SELECT FROM adopted a WHERE enforced AND a.relation = c.oid OFFSET 0))));
     END IF;
+    IF reads_a_snapshot() AND EXISTS (  -- `unwatched` would show the triggers as they were.
+        SELECT FROM adopted JOIN pg_trigger t ON tgrelid = relation
+        WHERE enforced AND relation = ANY (written || emptiable) AND is_own_name(tgname) AND was_replaced(t.xmax))
+    THEN
+        RAISE serialization_failure USING MESSAGE = 'could not serialize access due to a concurrent change to an adopted table''s triggers';
+    END IF;
     SELECT format(CASE WHEN has_parent THEN '%s is a partition or a child table, whose changes are not copied. Detach it.'
+                  WHEN is_unlogged THEN '%s has been made unlogged, so a crash would empty it. Run `siteswitch adopt`.'
                   ELSE 'The triggers that copy %s to the other site have been disabled. Run `siteswitch adopt`.' END,
                   substr(kind, 7))
-    INTO refusal FROM unwatched WHERE relation = ANY (written) AND (blind OR relation = ANY (altered));
+    INTO refusal FROM unwatched WHERE relation = ANY (written || emptiable) AND (blind OR relation = ANY (altered));
     IF FOUND THEN
         RETURN;
     END IF;

@@ -169,7 +169,7 @@ END $$;
 -- row, a link cut in the middle of a transaction would block those keys here, just when a failover needs them.
 -- The rows come in the order of their locks, because `commit_writes` inserted them so.
 CREATE FUNCTION admit_replicated() RETURNS trigger LANGUAGE plpgsql
-SET search_path = siteswitch SET enable_seqscan = off SET enable_bitmapscan = off SET jit = off
+SET search_path = siteswitch, pg_temp SET enable_seqscan = off SET enable_bitmapscan = off SET jit = off
 SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
     -- The worker takes the database's default. With an older snapshot it would miss a loss, or a copy of the row.
