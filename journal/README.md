@@ -131,6 +131,7 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [gateway](gateway.md) | A gateway speaks PostgreSQL's protocol for unchanged applications. |
 | [access](access.md) | Adoption gives no role more rights. |
 | [confining](confining.md) | The application's code runs as its owner. |
+| [proving-plain](proving-plain.md) | Only what is proved plain runs with the harness's rights. |
 | [gateway-files](gateway-files.md) | S3 on the guard's files |
 | [deferred-work](deferred-work.md) | Deferred triggers run before the commit, in rounds, as they would at it. |
 | [failover-in-a-migration](failover-in-a-migration.md) | A failover puts a migrated table right if its rows can be known, and withholds it if not. |

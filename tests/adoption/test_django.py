@@ -470,6 +470,22 @@ async def test_a_migration_crosses_both_sites(app, django_site, tmp_path):
     django_site.code = adopted
 
 
+QUERYING_CHECK = """
+from django.core import checks, management
+from django.db import connection
+checks.register(lambda **_: connection.cursor().execute("SELECT FROM pg_type WHERE false") and [] or [])
+management.call_command("migrate", "--plan", skip_checks=False)"""
+
+
+async def test_migrate_s_system_checks_may_query_a_standby_that_waits_for_it(app, django_site):
+    await app.sql(app.standby, "UPDATE siteswitch_tables.adopted SET whole = false WHERE kind = 'table:wiki_page'")
+    try:
+        assert "Unavailable" in django_site.shell(app.standby, "Page.objects.count()", check=False)
+        assert "Planned operations" in django_site.shell(app.standby, QUERYING_CHECK)
+    finally:
+        await app.sql(app.standby, "UPDATE siteswitch_tables.adopted SET whole = true WHERE kind = 'table:wiki_page'")
+
+
 async def test_after_removal_the_plain_site_has_everything(app, django_site, browser, plain):
     assert app.must("adopt", "--remove")["buckets"] == {"media": {"objects": 105}}  # With the lab's own.
     django_site.code = plain

@@ -295,6 +295,14 @@ async def test_one_command_migrates_both_sites_and_leaves_the_writer_alone_if_th
     assert code == 0, reason
     assert await app.agree("prices", "prices_kinds") == ["(1,5,501)", "(net)"]
 
+    adding = ("--", *psql, "-c", "SET lock_timeout = '5s'; ALTER TABLE prices ADD note text", login)
+    async with app.connect() as reader, reader.transaction():
+        await reader.execute("TABLE prices")
+        code, reason = migrate(*adding)
+    assert (code, f"It has run at {app.standby}" in reason) == (5, True)
+    code, reason = migrate(*adding)  # A second run at the standby would fail.
+    assert code == 0, reason
+
 
 @pytest.mark.parametrize("denied", ["flushdb", "set"])
 def test_no_switch_goes_to_a_site_whose_cache_cannot_be_emptied(app, gateways, denied):

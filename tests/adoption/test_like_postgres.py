@@ -372,6 +372,41 @@ async def test_a_switch_ends_the_holders_of_advisory_locks_and_no_other_session(
     await asyncio.to_thread(app.switch)
 
 
+@pytest.mark.parametrize("is_cut_off", [False, True])
+async def test_a_failover_ends_the_holders_of_advisory_locks(app, connect, is_cut_off):
+    granting = "SELECT FROM siteswitch.bookmarks WHERE name = 'grants advisory locks'"
+    free = "SELECT WHERE NOT EXISTS (SELECT FROM pg_locks WHERE (locktype, objid) = ('advisory', 7))"
+    await app.until(lambda: app.rows(app.writer, granting))
+    url, password = app.login(app.writer)
+    with connect() as holder, psycopg.connect(url, password=password, autocommit=True) as watcher:
+        assert value(holder, "SELECT pg_try_advisory_lock(7)")
+        for place in (app.standby, "witness") if is_cut_off else ():
+            app.lab.cut(app.writer, place)
+        await asyncio.to_thread(app.fail_over)
+        wait_for(app.lab.folder, "the lock to be free", lambda: watcher.execute(free).fetchall())
+    app.lab.heal()
+    await asyncio.to_thread(app.rejoin)
+    await asyncio.to_thread(app.switch)
+
+
+def test_a_restored_writer_hands_out_no_number_again(app, connect):
+    def draw():
+        with connect() as client:
+            return value(client, "SELECT nextval('tickets_id_seq')")
+
+    database, auditors = f"{app.writer}-rows-0", [node.name for node in app.lab.nodes(app.standby, "auditor")]
+    app.lab.snapshot(database)
+    wait_for(app.lab.folder, "a number", draw, retry=(psycopg.Error,))
+    app.lab.pause(*auditors)  # They would ask how far the sequence has counted.
+    try:
+        with connect() as client:
+            last = [value(client, "SELECT nextval('tickets_id_seq')") for _ in range(20)][-1]
+        app.lab.restore(database)
+    finally:
+        app.lab.resume(*auditors)
+    assert wait_for(app.lab.folder, "a number", draw, retry=(psycopg.Error,)) > last
+
+
 REMEMBERING = """if True:
     import pathlib, signal, sys, psycopg
     with psycopg.connect(sys.argv[1]) as connection:

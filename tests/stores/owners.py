@@ -54,9 +54,9 @@ class Shop:
         await self.tables.call("take", f"public.{name}", f"table:{name}", True, True, 1, timeout_s=60)
         await self.tables.mark_whole(f"table:{name}")
 
-    async def arrive(self, name, *rows):
+    async def arrive(self, name, *rows, **more):
         """As a transaction of the other site's. Returns why each row that is waiting does not fit."""
-        data = [json.dumps({"row": row, "format": 1}).encode() for row in rows]
+        data = [json.dumps({"row": row, "format": 1, **more}).encode() for row in rows]
         keys = [f"table:{name}\0{row['id']}".encode() for row in rows]
         versions = [self.next_version() for _ in rows]
         await self.tables.database.fetch("SELECT apply_whole($1, $2, $3)", versions, keys, data, timeout_s=60)
@@ -79,8 +79,8 @@ class Shop:
 async def open_shop(make):
     async with contextlib.AsyncExitStack() as stack:
 
-        async def open_(major=None, *, superuser=True, install=True):
-            server = await make.server("east", major)
+        async def open_(major=None, *, name="east", superuser=True, install=True):
+            server = await make.server(name, major)
             await server.sql(*ROLES)
             shop = Shop(server, stack)
             if install:

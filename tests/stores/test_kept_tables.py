@@ -125,3 +125,10 @@ async def test_a_snapshot_that_meets_another_s_truncation_is_told_to_try_again(s
 async def test_the_harness_has_no_unlogged_sequence(shop):
     """PostgreSQL 16 and 17 can promote a replica with such a one unreadable."""
     assert await shop.server.sql("SELECT count(*) FROM pg_class WHERE (relkind, relpersistence) = ('S', 'u')") == 0
+
+
+async def test_observing_lists_a_change_of_type_that_may_change_values(shop):
+    await shop.run("CREATE TABLE seen (id int PRIMARY KEY, price int)")
+    await shop.tables.call("take", "public.seen", "table:seen", False, False, 1)
+    await shop.run("ALTER TABLE seen ADD note text; ALTER TABLE seen ALTER price TYPE bigint USING price * 100")
+    assert [(one["operation"], one["statements"]) for one in await shop.tables.bypasses()] == [("ALTER TYPE", 1)]

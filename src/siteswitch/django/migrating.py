@@ -13,7 +13,7 @@ from functools import partial, wraps
 from typing import Any
 
 from django.core.management import CommandError
-from django.db import InterfaceError, OperationalError, connections, migrations, transaction
+from django.db import DEFAULT_DB_ALIAS, InterfaceError, OperationalError, connections, migrations, transaction
 from django.db.migrations.loader import MigrationLoader
 
 from siteswitch.django.scope import second_runs
@@ -37,10 +37,12 @@ def adapt_plan(plan: Iterable[tuple[migrations.Migration, bool]], using: str, **
 
 
 def ending_migration(handle: Callable[..., Any]) -> Callable[..., Any]:
-    """Wraps `migrate`, which sends no signal if it fails or has only to check."""
+    """Wraps `migrate`, which sends no signal before its system checks, nor if it fails or has only to check."""
 
     @wraps(handle)
     def run(*args: Any, **options: Any) -> Any:
+        if begin := getattr(connections[options.get("database", DEFAULT_DB_ALIAS)], "begin_migration", None):
+            begin()
         try:
             return handle(*args, **options)
         finally:

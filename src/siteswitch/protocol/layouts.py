@@ -3,6 +3,7 @@
 `adopt` refuses for the same reasons as a switch, since a migration can change a table at any time after it is adopted.
 """
 
+import re
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from fnmatch import fnmatchcase
 from itertools import permutations
@@ -15,6 +16,10 @@ from siteswitch.protocol.transactions import TABLE, table_of
 ADDED_KEY = "siteswitch_id"
 """The column that `adopt --add-keys` makes."""
 _KEYLESS = "has no primary key"
+_NEWER_KEYWORD = re.compile(r'"(json(?:_exists|_query|_scalar|_serialize|_table|_value)?|merge_action)"')
+"""PostgreSQL 17 and later print these names in quotes."""
+_DOMAINS_NOT_NULL = re.compile(r"(?<! IS) NOT NULL(?= |$)")
+"""They also list this among a domain's constraints. `Table.bounds` has it in a form that all versions share."""
 
 
 def is_left_out(name: str, patterns: Collection[str]) -> bool:
@@ -43,6 +48,13 @@ class Table(Struct, frozen=True):
     """The sequences in its defaults that no column owns."""
     is_unlogged: bool = False
     """The table, or a sequence that it owns."""
+    bounds: list[str] | None = None
+    """Of its sequences and domains. Releases up to 0.7.0 give none."""
+
+    def comparable(self, *, with_bounds: bool) -> set[str]:
+        """Its definition, as every version of PostgreSQL would word it."""
+        parts = {_DOMAINS_NOT_NULL.sub("", _NEWER_KEYWORD.sub(r"\1", part)) for part in self.definition}
+        return parts.union(self.bounds or ()) if with_bounds else parts
 
     @property
     def is_keyless(self) -> bool:
@@ -51,7 +63,9 @@ class Table(Struct, frozen=True):
     def but_for_added_key(self) -> "Table":
         """The same whether or not `ADDED_KEY` has been added yet."""
         problems = [problem for problem in self.problems if not problem.startswith(_KEYLESS)]
-        return replace(self, problems=problems, definition=[part for part in self.definition if ADDED_KEY not in part])
+        definition = [part for part in self.definition if ADDED_KEY not in part]
+        bounds = self.bounds and [part for part in self.bounds if ADDED_KEY not in part]
+        return replace(self, problems=problems, definition=definition, bounds=bounds)
 
 
 class Counter(Struct, frozen=True):
@@ -60,6 +74,8 @@ class Counter(Struct, frozen=True):
     oid: int
     problem: str
     is_kept: bool
+    bounds: str = ""
+    """Its type, and its least and greatest numbers. Releases up to 0.7.0 give none."""
 
 
 class Adopted(Struct, frozen=True):
@@ -160,7 +176,9 @@ def obstacles(table: Table, chosen: Collection[str], released: Collection[str]) 
 
 
 def differences(name: str, layouts: Mapping[str, Layout]) -> Iterator[str]:
-    shapes = {site: set(layout.tables[name].definition) for site, layout in layouts.items() if name in layout.tables}
+    tables = {site: layout.tables[name] for site, layout in layouts.items() if name in layout.tables}
+    with_bounds = all(table.bounds is not None for table in tables.values())
+    shapes = {site: table.comparable(with_bounds=with_bounds) for site, table in tables.items()}
     for site in layouts.keys() - shapes.keys():
         yield f"{site} has no table {name}. Run the application's migrations there."
     shared = set.intersection(*shapes.values()) if shapes else set()
@@ -177,6 +195,10 @@ def sequence_obstacles(names: Collection[str], layouts: Mapping[str, Layout]) ->
                 yield f"{site} has no sequence {name}. Run the application's migrations there."
             elif one.problem:
                 yield f"At {site}, the sequence {name} {one.problem}"
+        bounds = {site: one.bounds for site, at in layouts.items() if (one := at.sequences.get(name)) and one.bounds}
+        if len(set(bounds.values())) > 1:
+            each = ", and ".join(f"{own} at {site}" for site, own in bounds.items())
+            yield f"The sequence {name} is {each}. Run the same migrations at both."
 
 
 def _role_differences(layouts: Mapping[str, Layout], leaving: str) -> Iterator[str]:

@@ -68,6 +68,13 @@ async def take_numbers(site: Site) -> None:
         await own.take_numbers(theirs)
 
 
+async def pass_forgotten_draws(site: Site) -> None:
+    """A restart, a takeover or a restore may have taken a sequence back to before numbers that clients were given."""
+    adoptions = site.journal.state.adoptions
+    if adoptions.generation and (tables := site.stores.tables()):
+        await tables.pass_forgotten_draws(adoptions.numbers)
+
+
 async def follow_numbers(site: Site, tables: Tables) -> None:
     """The journal keeps a sequence's number until the standby has it."""
     state = site.journal.state

@@ -5,6 +5,7 @@ import logging
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import suppress
 from functools import partial
+from typing import NamedTuple
 
 from siteswitch.adoption.connections.file_changes import HEAD_START_S, FileChanges
 from siteswitch.adoption.following import adoptions, newcomer, obstacles
@@ -22,25 +23,33 @@ from siteswitch.stores.base import Floors
 
 log = logging.getLogger(__name__)
 
+_CUT_OFF_S = 5.0
 
-def duties(site: Site) -> Iterator[tuple[str, Callable[[], Awaitable[None]], float]]:
-    """Each has a name, its work and the pause between rounds."""
+
+class Duty(NamedTuple):
+    name: str
+    work: Callable[[], Awaitable[None]]
+    pause_s: float
+    while_fenced: bool = False
+
+
+def duties(site: Site) -> Iterator[Duty]:
     for number, shard in enumerate(site.stores.rows):
         if tables := getattr(shard, "tables", None):
-            yield f"watching the locks of {shard_name(number)}", partial(_end_intruders, tables), 1
+            yield Duty(f"watching the locks of {shard_name(number)}", partial(_end_intruders, tables), 1)
     if tables := site.stores.tables():
-        yield "marking the standby's tables", partial(_mark_standby, site, tables), 0.2
-        yield "ending the holders of locks", partial(_end_lock_holders, site, tables), 0.5
-        yield "clearing the way for rows", partial(_clear_the_way, site, tables), 4 * obstacles.EVERY_S
-        yield "noting the writer's epochs", partial(adoptions.note_writing, site), 0.5
-        yield "watching the tables' definitions", partial(_watch, site, tables), 0.5
-        yield "watching for deferred triggers", partial(_watch_triggers, tables), 0.5
-        yield "catching up with adoptions", partial(adoptions.catch_up, site, tables), 0.5
-        yield "giving a guest the adoptions", partial(newcomer.take_adoptions, site, tables), 1
-        yield "following the other site's sequences", partial(adoptions.follow_numbers, site, tables), 2
-        yield "following the other site's buckets", partial(_follow_buckets, site), 3
-        yield "finishing the changes of files", partial(_finish_file_changes, site, tables), 1
-        yield "discarding staged files", partial(_discard_abandoned, site, tables), 1
+        yield Duty("marking the standby's tables", partial(_mark_standby, site, tables), 0.2)
+        yield Duty("ending the holders of locks", partial(_end_lock_holders, site, tables), 0.5, while_fenced=True)
+        yield Duty("clearing the way for rows", partial(_clear_the_way, site, tables), 4 * obstacles.EVERY_S)
+        yield Duty("noting the writer's epochs", partial(adoptions.note_writing, site), 0.5)
+        yield Duty("watching the tables' definitions", partial(_watch, site, tables), 0.5)
+        yield Duty("watching for deferred triggers", partial(_watch_triggers, tables), 0.5)
+        yield Duty("catching up with adoptions", partial(adoptions.catch_up, site, tables), 0.5)
+        yield Duty("giving a guest the adoptions", partial(newcomer.take_adoptions, site, tables), 1)
+        yield Duty("following the other site's sequences", partial(adoptions.follow_numbers, site, tables), 2)
+        yield Duty("following the other site's buckets", partial(_follow_buckets, site), 3)
+        yield Duty("finishing the changes of files", partial(_finish_file_changes, site, tables), 1)
+        yield Duty("discarding staged files", partial(_discard_abandoned, site, tables), 1)
 
 
 def is_needed(site: Site) -> bool:
@@ -56,8 +65,12 @@ async def _end_intruders(tables: Tables) -> None:
 
 
 async def _end_lock_holders(site: Site, tables: Tables) -> None:
+    """A site that is cut off hears of no failover, so it does not take itself for the writer."""
     if await tables.is_upgraded():
-        for user in await tables.call("end_lock_holders", site.journal.state.writer == site.name):
+        journal = site.journal
+        is_heard = journal.decisive(journal.tips_within(_CUT_OFF_S))
+        is_heard = is_heard or journal.decisive(await journal.survey(_CUT_OFF_S))
+        for user in await tables.call("end_lock_holders", is_heard and journal.state.writer == site.name):
             log.warning("ended a session of the user %r, which held an advisory lock as the writes moved away", user)
 
 

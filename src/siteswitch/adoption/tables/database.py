@@ -78,6 +78,9 @@ _SETTINGS = """
     SET enable_hashjoin = off SET enable_mergejoin = off SET jit = off"""
 _HELD, _DUE, _RELEASED = "generation of adoptions", "generation of adoptions that is due", "released "
 """Bookmarks, since they must outlast the schema, and be there before it. See `protocol.adoptions`."""
+_OTHER_MAJOR = "version of the other site's PostgreSQL"
+_MAJOR = "current_setting('server_version_num')::integer / 10000"
+_HALF_MIGRATED = "migration that has run only here"
 _BOOKMARK = "coalesce((SELECT value::bigint FROM bookmarks WHERE name = '{}'), 0)"
 _OUTDATED = f"({_BOOKMARK.format(_HELD)} < {_BOOKMARK.format(_DUE)})"
 _UNINSTALLED = f"{_BOOKMARK.format('uninstalled')} AS uninstalled"
@@ -439,7 +442,7 @@ class Tables:
     async def sequences(self) -> dict[str, Counter]:
         found = await self.database.fetch(_script("unowned"))
         kept = await self._kept_sequences() if found else set()
-        return {name: Counter(oid, problem, oid in kept) for name, oid, problem in found}
+        return {name: Counter(oid, problem, oid in kept, bounds) for name, oid, problem, bounds in found}
 
     async def keep_sequences(self, sequences: Mapping[str, int], parity: int) -> None:
         """By name, with their oids. Any other that no column owns is let go."""
@@ -479,7 +482,15 @@ class Tables:
         return sorted(table_of(kind) for (kind,) in await self.database.fetch(sql, UNCOMPARED))
 
     async def mark_compared(self) -> None:
-        await self.database.fetch("DELETE FROM bookmarks WHERE name = $1", UNCOMPARED)
+        await self.database.fetch("DELETE FROM bookmarks WHERE name = ANY ($1)", [UNCOMPARED, _HALF_MIGRATED])
+
+    async def half_migrated(self) -> str:
+        """Names the command that has succeeded at this standby, and has yet to at the writer, if any."""
+        sql = "SELECT coalesce(min(value), '') FROM bookmarks WHERE name = $1"
+        return str(await self.database.value(sql, _HALF_MIGRATED))
+
+    async def note_half_migrated(self, command: str) -> None:
+        await self._set_bookmark(_HALF_MIGRATED, command)
 
     async def changed(self) -> dict[str, bool]:
         """As `Adoptions.changed`, for this site. A table whose triggers were disabled may have changed too."""
@@ -558,6 +569,11 @@ class Tables:
     async def note_releases(self, releases: Mapping[str, Version]) -> None:
         await self._raise_bookmarks({_RELEASED + kind: version for kind, version in releases.items()})
 
+    async def _set_bookmark(self, name: str, value: str) -> None:
+        sql = """INSERT INTO bookmarks SELECT $1, $2 EXCEPT SELECT name, value FROM bookmarks WHERE name = $1
+                 ON CONFLICT (name) DO UPDATE SET value = excluded.value"""
+        await self.database.fetch(sql, name, value)
+
     async def _raise_bookmarks(self, versions: Mapping[str, Version]) -> None:
         sql = """INSERT INTO bookmarks AS b SELECT * FROM unnest($1::text[], $2::bigint[]) ON CONFLICT (name)
                  DO UPDATE SET value = excluded.value WHERE b.value::bigint < excluded.value::bigint"""
@@ -575,7 +591,9 @@ class Tables:
         A refill brings neither if the rows that carried them have since been deleted or replaced.
         """
         if await self.is_upgraded() and await other.is_upgraded():
-            if unmarked := await other.database.value(f"SELECT {_BOOKMARK.format(UNMARKED)}"):
+            [(unmarked, major)] = await other.database.fetch(f"SELECT {_BOOKMARK.format(UNMARKED)}, {_MAJOR}")
+            await self._set_bookmark(_OTHER_MAJOR, str(major))
+            if unmarked:
                 await self._raise_bookmarks({UNMARKED: unmarked})  # A refill brings the old data too.
             numbers = await other.call("all_numbers", timeout_s=6 * TIMEOUT_S)
             await self.call("take_numbers", numbers, timeout_s=6 * TIMEOUT_S)
@@ -587,6 +605,12 @@ class Tables:
                           FROM unnest($1::bytea[], $2::bigint[], $3::text[]) n (k, v, b)
                           ON CONFLICT (key, version) DO NOTHING"""
                 await self.database.fetch(sql, *zip(*notes, strict=True))
+
+    async def pass_forgotten_draws(self, known: Numbers) -> None:
+        """Before a database is admitted in a new life. A schema that is yet to be upgraded leaves no margin."""
+        if await self._has("name_lock"):
+            await self.call("take_numbers", json.dumps(known), timeout_s=6 * TIMEOUT_S)
+            await self.call("pass_forgotten_draws", timeout_s=6 * TIMEOUT_S)
 
     async def set_patterns(self, patterns: Sequence[str]) -> None:
         sql = f"""WITH gone AS (DELETE FROM {_SCHEMA}.patterns WHERE pattern <> ALL ($1::text[]))

@@ -1,6 +1,7 @@
 """Runs a migration tool at each site in turn, through a gateway that lasts only as long as the tool."""
 
 import asyncio
+import hashlib
 import os
 import secrets
 import socket
@@ -31,7 +32,8 @@ class _Way:
     """One site's gateway."""
 
     def __init__(self, name: str, guard: Guard, tables: Tables, host: type[Guarded], listening: socket.socket) -> None:
-        self.name, self.guard, self._port, self._connections = name, guard, listening.getsockname()[1], 0
+        self.name, self.guard, self.tables = name, guard, tables
+        self._port, self._connections = listening.getsockname()[1], 0
 
         def connect(listener: Listener, end: End) -> Guarded:
             self._connections += 1
@@ -83,14 +85,24 @@ async def _way_into(config: Config, name: str, host: type[Guarded]) -> AsyncIter
 async def at_both_sites(
     config: Config, standby: str, writer: str, command: Sequence[str], tell: Callable[[str], None]
 ) -> None:
-    """The writer must not change a table before the standby has, so it is left alone unless that run has succeeded."""
+    """The writer must not change a table before the standby has, so it is left alone unless that run has succeeded.
+
+    Once it has, it is not repeated. The writer's run may have replaced the drafts of the tool's own record by then, and
+    the tool would take the standby for less far than it is.
+    """
+    digest = hashlib.sha256(repr(list(command)).encode()).hexdigest()  # Its words may hold a password.
     async with _way_into(config, writer, Guarded) as second, _way_into(config, standby, Drafting) as first:
         await second.guard.expect_write()
-        tell(f"Running it at {standby}, the standby.")
-        await first.run(command, f"It has not run at {writer}. A switch is refused while {standby} has its drafts.")
+        if await first.tables.half_migrated() == digest:
+            tell(f"It has already run at {standby}, the standby.")
+        else:
+            tell(f"Running it at {standby}, the standby.")
+            await first.run(command, f"It has not run at {writer}. A switch is refused while {standby} has its drafts.")
+            await first.tables.note_half_migrated(digest)
         try:
             await second.guard.expect_write()
         except GuardError as error:
             raise Stopped(f"The tool has run at {standby}, but {writer} takes no writes now: {error}") from error
         tell(f"Running it at {writer}, the writer.")
         await second.run(command, f"It has run at {standby}, so a switch is refused until this has ended.")
+        await first.tables.note_half_migrated("")

@@ -11,7 +11,7 @@ from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
-from siteswitch.adoption.following.adoptions import expect_generation, note_writing, take_numbers
+from siteswitch.adoption.following.adoptions import expect_generation, note_writing, pass_forgotten_draws, take_numbers
 from siteswitch.config import BodyStore
 from siteswitch.protocol.journal import Lane, State, Store
 from siteswitch.protocol.messages.scribes import Announce
@@ -130,6 +130,7 @@ async def admit(site: Site, cell: Cell) -> Record:
                         StoreError, TimeoutError
                     ):  # For the notes of what the restore has taken back.
                         await take_numbers(site)
+                await pass_forgotten_draws(site)
             await cell.rows.admit(news.life, news.announced, news.owed)
             await cell.rows.set_bookmark(_SITE, site.name)
 

@@ -95,6 +95,8 @@ BEGIN
 
     PERFORM expect_same_spellings();
     PERFORM expect_same_values(relation::oid) FROM jsonb_array_elements_text(before->'retyped') relation;
+    -- An observed table has no heads to say whether a value has changed, so each such command may be one to be refused.
+    PERFORM count_bypass(kind, 'ALTER TYPE') FROM adopted WHERE NOT enforced AND before->'retyped' @> to_jsonb(relation::oid);
     renamed := ARRAY(SELECT relation FROM (
         SELECT relation, number, name FROM columns_before() EXCEPT SELECT relation, number, name FROM watched_columns()) c);
     reshaped := renamed || ARRAY(SELECT relation FROM (SELECT * FROM watched_columns() EXCEPT SELECT * FROM columns_before()) c);

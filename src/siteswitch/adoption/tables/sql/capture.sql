@@ -57,8 +57,8 @@ BEGIN
         INSERT INTO siteswitch_tables.pending SELECT 'measured', TG_ARGV[0], jsonb_build_array(count(*), 0)
         FROM read_table('SELECT NULL::text, NULL::jsonb FROM ONLY ', TG_RELID, ' LIMIT MAX_ROWS + 1');
         RETURN NULL;
-    ELSIF TG_WHEN = 'BEFORE' THEN  -- By the commit, a sequence that was just set back would have repeated its numbers.
-        PERFORM mend_sequences(a, '{}') FROM siteswitch_tables.adopted a WHERE kind = TG_ARGV[0] AND enforced;
+    ELSIF TG_WHEN = 'BEFORE' THEN
+        PERFORM mend_before_use(TG_ARGV[0]);
         RETURN NULL;
     ELSIF NOT TG_ARGV[1]::boolean THEN
         IF TG_OP IN ('INSERT', 'UPDATE') THEN
@@ -87,7 +87,7 @@ BEGIN
             PERFORM watch();
         END IF;
         IF TG_OP = 'TRUNCATE' THEN
-            PERFORM note_truncated(TG_RELID, TG_ARGV[0]);
+            PERFORM note_truncated(TG_RELID, TG_ARGV[0]), mend_before_use(TG_ARGV[0]);
             RETURN NULL;
         END IF;
         naming := (key_sql(TG_RELID)).naming;

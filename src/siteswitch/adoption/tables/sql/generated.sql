@@ -21,7 +21,8 @@ BEGIN
     END IF;
 END $$;
 
--- Those of these rows that have another generated value here than the writer gave them.
+-- Those of these rows that have another generated value here than the writer gave them. Each major version has stemmers
+-- of its own, and a site's searches need the words of its own. So between versions a search column is not compared.
 CREATE FUNCTION miscomputed(of regclass, names text[], settings jsonb[]) RETURNS TABLE (name text, problem text, generated text)
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -32,7 +33,9 @@ BEGIN
         RETURN QUERY SELECT r.name, format(
             'its generated column %s has another value here. Give both sites the same functions, and then set the columns '
             'that it is made from to themselves', c.name), c.name
-        FROM computed(of, names) r, computed_columns(of) c WHERE digests->label <> wanted->r.name->label;
+        FROM computed(of, names) r, computed_columns(of) c WHERE digests->label <> wanted->r.name->label AND NOT EXISTS (
+            SELECT FROM pg_attribute WHERE (attrelid, attname::text) = (of, c.name) AND base_type(atttypid) = 'tsvector'::regtype
+            AND other_sites_major() <> server_major());
     END IF;
 END $$;
 

@@ -77,9 +77,12 @@ BEGIN
           AND NOT has_harness_rights()
     ) refusals (turn, deed, way_out) ORDER BY turn LIMIT 1;
     -- The harness itself puts sequences right, and lets go of tables, in whatever state it finds them.
-    IF FOUND AND NOT (current_setting('application_name') = 'siteswitch' AND has_harness_rights()) THEN
+    IF current_setting('application_name') = 'siteswitch' AND has_harness_rights() THEN
+        RETURN;
+    ELSIF refused IS NOT NULL THEN
         RAISE insufficient_privilege USING MESSAGE = 'siteswitch refuses to ' || refused, HINT = hint;
     END IF;
+    PERFORM mend_restarted(reached);
 END $$;
 
 -- An owner's restore drops these triggers just before their table. Anyone can pass for one, but cannot make them again:

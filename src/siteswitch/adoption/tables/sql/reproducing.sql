@@ -52,6 +52,12 @@ RETURN set_config('siteswitch.settings', jsonb_build_object(
     'intervalstyle', current_setting('intervalstyle'), 'extra_float_digits', current_setting('extra_float_digits'),
     'bytea_output', current_setting('bytea_output'), 'xmlbinary', current_setting('xmlbinary'))::text, true);
 
+-- The major version of the other site's PostgreSQL, when it was last reached. Null if it never was.
+CREATE FUNCTION other_sites_major() RETURNS integer LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (SELECT value FROM siteswitch.bookmarks WHERE name = 'version of the other site''s PostgreSQL');
+END $$;
+
 -- SQL for what would keep row `t` from being made again out of `s.image`. Null if nothing could.
 -- XML and the names of catalog objects are the types whose own text may not read back.
 -- A generated value passes as it is if the image has its digest.
@@ -64,6 +70,12 @@ BEGIN
             SELECT FROM types_in(atttypid) part
             WHERE part = ANY ('{xml,regproc,regoper}'::regtype[]::oid[]) OR checked AND part >= 16384 AND EXISTS (
                 SELECT FROM pg_constraint WHERE contypid = part AND depends_on_settings(conbin) OFFSET 0))
+        UNION ALL
+        SELECT format('s.image->>%L LIKE ''%%infinity%%''', attname),
+               format('its column %s has an infinite interval, which PostgreSQL 16 lacks', attname)
+        FROM pg_attribute WHERE attrelid = of AND attnum > 0 AND attgenerated = '' AND CASE
+            WHEN atttypid = ANY ('{interval,interval[]}'::regtype[]::oid[]) OR atttypid >= 16384
+            THEN other_sites_major() < 17 AND server_major() >= 17 AND 'interval'::regtype IN (SELECT types_in(atttypid)) END
         UNION ALL
         SELECT format('convert_to(concat(t.%I), ''UTF8'') <> convert_to(concat((%s)::%s), ''UTF8'')
                        AND %s IS DISTINCT FROM s.image->''siteswitch.computed''->>%L',

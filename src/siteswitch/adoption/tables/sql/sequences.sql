@@ -100,14 +100,27 @@ BEGIN
 EXCEPTION WHEN SQLSTATE 'SW003' OR lock_not_available THEN
 END $$;
 
--- The same, only for the harness's own sessions. Over a short way it counts, which is safe whoever else draws.
+-- PostgreSQL logs one draw in 33. Only that one makes its transaction a write, which the replica and the journal hear of, and
+-- other sessions go on drawing while it commits. So each session may have been given that many numbers beyond those `seen`.
+CREATE FUNCTION past_unlogged_draws(sequence regclass, seen bigint, sessions integer) RETURNS bigint LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (SELECT seen + least(2 * 33 * sessions, greatest(seqmax::numeric - seen, 0) / 16) FROM pg_sequence WHERE seqrelid = sequence);
+END $$;
+
+-- As `set_number`, but only for the harness's own sessions. Over a short way it counts, which is safe whoever else draws.
 -- A change of parity cannot, since the numbers that are drawn meanwhile are of the other parity.
+-- A database that has yet to be admitted, or made whole, may have forgotten its last draws, so it leaves a margin.
 CREATE FUNCTION pass_number(sequence regclass, seen bigint, parity integer) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     s pg_sequence := (SELECT q FROM pg_sequence q WHERE seqrelid = sequence);
-    target numeric := number_after(sequence, seen, parity);
-    gap numeric := target - next_number(sequence);
+    target numeric;
+    gap numeric;
 BEGIN
+    IF (SELECT abs(life) <> life_number() OR owed > 0 AND (SELECT rows FROM floors) = 0 FROM store_states WHERE store = 'rows') THEN
+        seen := past_unlogged_draws(sequence, seen, current_setting('max_connections')::integer);
+    END IF;
+    target := number_after(sequence, seen, parity);
+    gap := target - next_number(sequence);
     IF gap <= 0 OR target > s.seqmax THEN
         RETURN;
     ELSIF s.seqcache = 1 AND gap <= 10000 AND gap % s.seqincrement = 0 THEN
@@ -158,7 +171,8 @@ BEGIN
     END IF;
     upcoming := next_number(sequence);
     IF abs(upcoming % 2) <> parity OR upcoming <= highest AND highest < s.seqmax - 1 THEN
-        PERFORM set_number(sequence, highest, parity, sound => false);
+        PERFORM set_number(sequence, CASE WHEN upcoming <= highest THEN past_unlogged_draws(sequence, highest, 1) ELSE highest END,
+                           parity, sound => false);
         upcoming := next_number(sequence);
     END IF;
     RETURN upcoming;
@@ -221,4 +235,37 @@ BEGIN
                              FROM sequences WHERE relation = a.relation OFFSET 0) q
     WHERE enforced AND reached IS NOT NULL;
     PERFORM take_loose_numbers(numbers->'loose sequences');
+END $$;
+
+-- Once in each life of the database, before it is admitted.
+CREATE FUNCTION pass_forgotten_draws() RETURNS void LANGUAGE plpgsql WITH SETTINGS SET lock_timeout = '2s' AS $$
+BEGIN
+    INSERT INTO bookmarks AS b VALUES ('passed the draws of earlier lives', life())
+    ON CONFLICT (name) DO UPDATE SET value = excluded.value WHERE b.value <> excluded.value;
+    IF FOUND THEN
+        PERFORM pass_number(sequence, greatest(last_number(sequence), highest_drawn(sequence)), parity) FROM (
+            SELECT sequence, parity FROM adopted a, LATERAL (SELECT * FROM sequences WHERE relation = a.relation OFFSET 0) q WHERE enforced
+            UNION ALL SELECT sequence, parity FROM loose_sequences OFFSET 0) kept;
+    END IF;
+END $$;
+
+-- For a table that is about to get a row, or has just been truncated. By the commit, a sequence that was just set back
+-- would have repeated its numbers.
+CREATE FUNCTION mend_before_use(of_kind text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM mend_sequences(a, '{}') FROM adopted a WHERE kind = of_kind AND enforced;
+    IF EXISTS (SELECT FROM loose) THEN
+        PERFORM mend_sequence(sequence, parity, false) FROM loose_sequences WHERE sequence::oid = ANY (ARRAY(
+            SELECT refobjid FROM pg_attrdef d JOIN pg_depend ON (classid, objid) = (d.tableoid, d.oid) WHERE adrelid = relation_of(of_kind)));
+    END IF;
+END $$;
+
+-- The same, at the end of a definition that may have restarted these sequences, or those of these tables.
+CREATE FUNCTION mend_restarted(defined oid[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM mend_sequence(sequence, parity, false) FROM (
+        SELECT sequence, parity FROM adopted a, LATERAL (SELECT * FROM sequences WHERE relation = a.relation OFFSET 0) q
+        WHERE enforced AND a.relation::oid = ANY (defined)
+        UNION ALL SELECT sequence, parity FROM loose_sequences WHERE sequence::oid = ANY (defined) OFFSET 0) kept
+    WHERE (SELECT age(xmin) <= 0 FROM pg_class WHERE oid = sequence);
 END $$;

@@ -5,7 +5,7 @@ WITH tables AS (
     WHERE relkind IN ('r', 'p') AND relpersistence <> 't' AND nspname !~ '^(pg_|information_schema$|siteswitch($|_))'
       AND relname !~ '^siteswitch_twins'
 ), owned AS (
-    SELECT refobjid, objid, seqincrement, seqcycle FROM pg_depend JOIN pg_sequence ON seqrelid = objid
+    SELECT refobjid, refobjsubid, objid, pg_sequence.* FROM pg_depend JOIN pg_sequence ON seqrelid = objid
     WHERE classid = 'pg_class'::regclass AND deptype IN ('a', 'i')
 )
 SELECT name, t.oid,
@@ -32,6 +32,11 @@ SELECT name, t.oid,
         AS cascades,
     ARRAY(SELECT d.refobjid FROM pg_attrdef a JOIN pg_depend d ON (d.classid, d.objid) = (a.tableoid, a.oid)
           JOIN pg_sequence ON seqrelid = d.refobjid WHERE adrelid = t.oid AND seqrelid NOT IN (SELECT objid FROM owned)) AS draws_on,
+    ARRAY(SELECT format('a sequence for %s, of %s from %s to %s', attname, seqtypid::regtype, seqmin, seqmax)
+          FROM owned JOIN pg_attribute ON (attrelid, attnum) = (refobjid, refobjsubid) WHERE refobjid = t.oid
+          UNION ALL
+          SELECT format('a domain for %s that is not null', attname) FROM pg_attribute JOIN pg_type y ON y.oid = atttypid
+          WHERE attrelid = t.oid AND attnum > 0 AND typnotnull) AS bounds,
     relpersistence = 'u' OR EXISTS (SELECT FROM owned JOIN pg_class s ON s.oid = objid WHERE refobjid = t.oid AND s.relpersistence = 'u')
         AS is_unlogged,
     ARRAY(SELECT problem FROM (VALUES
