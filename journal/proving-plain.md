@@ -13,6 +13,9 @@ That list had to equal every way in which PostgreSQL reaches a function, and it 
 A statement runs unconfined only on three proofs, which confining.sql states: the table is plain, its name means that table, and the text names nothing else of the application's.
 The third came from reading the fix. SQL was made before its table was locked, so a type's name in it could pass to a domain meanwhile.
 
+Reading it again with that in mind found four more ways, which have tests. A cast that was made after a check changed the meaning of the check's text. A type that a snapshot could not see was taken for a built-in one.
+A column that had lost the name `to_json` became a call of that function. And confined code could rename its table before the harness enabled its triggers again.
+
 ## Locking a sequence
 
 `LOCK` takes no sequence, and each function that reads one by its number takes the lock by which a commit finds the sequences that it has used. A query that nothing refers to is parsed, and so locks its relation, but is never planned.

@@ -55,6 +55,7 @@ PLACES = {
     "cast_to_text": ENUM + cast("{t}_enum", "text", "'1'") + TABLE % "{t}_enum DEFAULT '1'",
     "cast_from_text": ENUM + cast("text", "{t}_enum", "'1'") + TABLE % "{t}_enum DEFAULT '1'",
     "cast_to_json": ENUM + cast("{t}_enum", "json", "'1'") + TABLE % "int CHECK (JSON_ARRAY(v, '1'::{t}_enum) IS JSON)",
+    "cast_after_its_check": ENUM + TABLE % "int CHECK ('1'::{t}_enum::text = '1')" + cast("{t}_enum", "text", "'1'"),
     "text_to_domain": DOMAIN + TABLE % "int DEFAULT 1 CHECK (cardinality(('{{' || v::text || '}}')::{t}_domain[]) = 1)",
     "cast_to_domain": DOMAIN + TABLE % "int DEFAULT 1 CHECK (v::{t}_domain > 0)",
     "operator": function("int, int")
@@ -197,6 +198,49 @@ async def test_no_name_or_setting_of_a_caller_s_leads_the_harness_to_its_code(op
     for name, (user, sql) in TRICKS.items():
         with contextlib.suppress(asyncpg.InsufficientPrivilegeError):
             await shop.run(f"BEGIN; {planted('pg_temp.f', name)} {sql}; ROLLBACK", user)
+    assert as_harness(shop) == []
+
+
+@pytest.mark.parametrize(
+    ("meanwhile", "then"),
+    [
+        ("ALTER TABLE t RENAME to_json TO id", "INSERT INTO t VALUES (2, 'a')"),
+        (
+            """CREATE TYPE letter AS ENUM ('a'); CREATE CAST (letter AS text) WITH FUNCTION spell(anyenum)""",
+            "ALTER TABLE t ADD letter letter DEFAULT 'a'; DELETE FROM t",
+        ),
+    ],
+    ids=["a column's name that is a function's", "a type that it cannot see"],
+)
+async def test_an_old_snapshot_leads_the_trigger_to_no_code(open_shop, meanwhile, then):
+    shop = await open_shop()
+    await shop.run(
+        f"""CREATE TYPE word AS ENUM ('a'); {planted("spell", "text", "anyenum", "text", "'a'")}
+            {planted("as_json", "json", "word", "json", "'1'")} CREATE CAST (word AS json) WITH FUNCTION as_json;
+            CREATE TABLE t (to_json int PRIMARY KEY, word word); INSERT INTO t VALUES (1, 'a')"""
+    )
+    await shop.tables.call("take", "public.t", "table:t", True, True, 1)
+    owner = await shop.connect()
+    await owner.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+    await shop.run(meanwhile)
+    with contextlib.suppress(asyncpg.UndefinedColumnError):
+        await owner.execute(then)
+    assert as_harness(shop) == []
+
+
+async def test_code_that_renames_its_table_leads_the_harness_to_no_other(open_shop):
+    shop = await open_shop()
+    renames = "ALTER TABLE public.t RENAME TO aside; ALTER TABLE public.parts RENAME TO t;"
+    idle = "CREATE TRIGGER mine BEFORE UPDATE ON {} FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger();"
+    await shop.run(
+        f"""{planted("f", "key")} {planted("renaming", "check", first=renames)}
+            CREATE TABLE parts (id int) PARTITION BY LIST ((f() AND id > 0));
+            CREATE TABLE part PARTITION OF parts DEFAULT; CREATE TABLE t (id int PRIMARY KEY CHECK (renaming()));
+            {idle.format("t")} {idle.format("parts")} ALTER TABLE t ENABLE ALWAYS TRIGGER mine"""
+    )
+    await shop.adopt("t")
+    await shop.arrive("t", {"id": "1"})
+    assert ("check", "shop") in shop.runs()
     assert as_harness(shop) == []
 
 

@@ -49,6 +49,10 @@ BEGIN
                 MESSAGE = format('siteswitch refuses this change to %s: it has the triggers of another table', TG_TABLE_NAME);
         END IF;
     END IF;
+    IF reads_a_snapshot() THEN  -- It fails for a column that has lost its name since, which would be taken for a function's.
+        PERFORM has_column_privilege(TG_RELID, attname, 'SELECT') FROM pg_catalog.pg_constraint
+        JOIN pg_catalog.pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey) WHERE conrelid = TG_RELID AND contype = 'p';
+    END IF;
     IF TG_LEVEL = 'ROW' AND TG_ARGV[1]::boolean THEN
         RAISE insufficient_privilege USING
             MESSAGE = format('siteswitch refuses a subscription''s change to %s: it has no epoch and no intent', TG_TABLE_NAME);

@@ -244,6 +244,13 @@ BEGIN
         END);
 END $$;
 
+-- By the table's number, since the application's code may run between disabling and enabling, and rename it.
+CREATE FUNCTION switch_hooks(of regclass, changes text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM hold_with_name(of, 'SHARE ROW EXCLUSIVE');
+    EXECUTE format('ALTER TABLE ONLY %s %s', of, changes);
+END $$;
+
 -- The replica's role does not keep a trigger or a rule that is ENABLE ALWAYS or ENABLE REPLICA from running again. This
 -- disables those, and returns the SQL that must put them back in the same transaction.
 -- Autovacuum gives way only to one who has waited for the `deadlock_timeout`.
@@ -253,13 +260,12 @@ DECLARE
     disabling text;
     enabling text;
 BEGIN
-    SELECT string_agg(format('ALTER TABLE %s DISABLE %s %I', of, what, name), ';'),
-           string_agg(format('ALTER TABLE %s ENABLE %s %s %I',
-                             of, CASE mode WHEN 'A' THEN 'ALWAYS' ELSE 'REPLICA' END, what, name), ';')
+    SELECT string_agg(format('DISABLE %s %I', what, name), ', '),
+           string_agg(format('ENABLE %s %s %I', CASE mode WHEN 'A' THEN 'ALWAYS' ELSE 'REPLICA' END, what, name), ', ')
     INTO disabling, enabling FROM replica_hooks(of);
-    EXECUTE coalesce(disabling, '');
+    PERFORM switch_hooks(of, disabling) WHERE disabling IS NOT NULL;
     PERFORM swap_settings(usual);
-    RETURN coalesce(enabling, '');
+    RETURN CASE WHEN enabling IS NULL THEN '' ELSE format('SELECT switch_hooks(%s::oid, %L)', of::oid, enabling) END;
 END $$;
 
 -- An application's transaction that holds a row cannot commit unless this site writes and is whole, so otherwise it is

@@ -23,6 +23,16 @@ BEGIN
         FROM pg_operator named JOIN pg_operator o ON o.oid IN (named.oid, named.oprnegate, named.oprcom) WHERE named.oid = operator) IS TRUE;
 END $$;
 
+-- Whether the application's code could turn a value of this type, or a part of one, into another type's. SQL that is made
+-- from the catalog finds its casts anew, and `t.to_json` is a call once the table has no such column.
+CREATE FUNCTION has_cast_with_code(type oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN EXISTS (
+        SELECT FROM types_in(type) part, LATERAL (SELECT * FROM pg_cast WHERE castsource = part OFFSET 0) c
+        WHERE part >= 16384 AND castfunc <> 0 AND NOT is_plain_function(castfunc)
+          AND NOT EXISTS (SELECT FROM pg_range WHERE (rngtypid, rngmultitypid) = (part, casttarget) OFFSET 0));
+END $$;
+
 -- Whether an expression could do more than compute a value from its row.
 CREATE FUNCTION is_code(expression pg_node_tree) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
@@ -34,14 +44,15 @@ BEGIN
                 'SUBSCRIPTINGREF', 'FIELDSELECT', 'RELABELTYPE', 'COERCEVIAIO', 'ARRAYCOERCEEXPR', 'COLLATEEXPR',
                 'COERCETODOMAINVALUE', 'SQLVALUEFUNCTION'))
         OR EXISTS (
-            SELECT FROM regexp_matches(expression::text, ':(funcid|opfuncid|opno|consttype|resulttype) (\d+)', 'g') named (field),
+            SELECT FROM regexp_matches(expression::text, ':(funcid|opfuncid|opno|\w*type|\w*typeid) (\d+)', 'gi') named (field),
                  CAST(field[2] AS oid) id
-            WHERE NOT CASE WHEN field[1] LIKE '%funcid' THEN is_plain_function(id)
-                           WHEN field[1] = 'opno' THEN is_plain_operator(id)
-                           -- Such a value is read from text, which runs the checks of any domain in it.
-                           ELSE id < 16384 OR NOT EXISTS (
-                               SELECT FROM types_in(id) part
-                               WHERE (SELECT typtype IN ('b', 'e') FROM pg_type WHERE oid = part) IS NOT TRUE) END));
+            WHERE CASE WHEN field[1] LIKE '%funcid' THEN NOT is_plain_function(id)
+                       WHEN field[1] = 'opno' THEN NOT is_plain_operator(id)
+                       WHEN id >= 16384 THEN has_cast_with_code(id) OR field[1] IN ('consttype', 'resulttype') AND EXISTS (
+                           -- Such a value is read from text, by any cast from that, and with the checks of any domain in it.
+                           SELECT FROM types_in(id) part
+                           WHERE (SELECT typtype IN ('b', 'e') FROM pg_type WHERE oid = part) IS NOT TRUE OR EXISTS (
+                               SELECT FROM pg_cast WHERE casttarget = part AND castfunc <> 0 AND NOT is_plain_function(castfunc))) END));
 END $$;
 
 -- Whether a value of this type can be stored with no code. A table's row type can change under no lock that says so.
@@ -78,7 +89,8 @@ END $$;
 -- expressions of its indexes, its statistics and its virtual columns.
 CREATE FUNCTION has_code_for_reads(of regclass) RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
-    RETURN NOT EXISTS (SELECT FROM pg_class WHERE oid = of AND relkind = 'r' AND NOT relispartition)
+    RETURN NOT EXISTS (SELECT FROM pg_class WHERE oid = of AND relkind = 'r' AND NOT relispartition
+                       AND NOT EXISTS (SELECT FROM pg_cast WHERE castsource = reltype OFFSET 0))
         OR EXISTS (SELECT FROM pg_inherits WHERE inhparent = of)
         OR EXISTS (SELECT FROM pg_index WHERE indrelid = of AND (indexprs IS NOT NULL AND is_code(indexprs)
                                                                  OR indpred IS NOT NULL AND is_code(indpred)))
@@ -87,8 +99,7 @@ BEGIN
             attgenerated = 'v' AND EXISTS (SELECT FROM pg_attrdef WHERE (adrelid, adnum) = (of, attnum) AND is_code(adbin) OFFSET 0)
             OR atttypid >= 16384 AND (
                 EXISTS (SELECT FROM pg_constraint WHERE conrelid = of AND contype = 'p' AND attnum = ANY (conkey))
-                OR EXISTS (SELECT FROM pg_cast WHERE castsource = base_type(atttypid) AND castfunc <> 0 AND NOT is_plain_function(castfunc)
-                           AND (SELECT typtype <> 'm' FROM pg_type WHERE oid = casttarget) OFFSET 0))));
+                OR has_cast_with_code(atttypid))));
 END $$;
 
 -- What a statement reaches besides, if it gives each column its value and fires nothing.

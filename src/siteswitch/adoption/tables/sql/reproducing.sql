@@ -78,8 +78,8 @@ BEGIN
             THEN other_sites_major() < 17 AND server_major() >= 17 AND 'interval'::regtype IN (SELECT types_in(atttypid)) END
         UNION ALL
         SELECT format('convert_to(concat(t.%I), ''UTF8'') <> convert_to(concat((%s)::%s), ''UTF8'')
-                       AND %s IS DISTINCT FROM s.image->''siteswitch.computed''->>%L',
-                      name, pg_get_expr(expression, of), type, digest, label),
+                       AND %s IS DISTINCT FROM s.image->''siteswitch.computed''->>%L%s',
+                      name, pg_get_expr(expression, of), type, digest, label, code_mark(expression::text ~ 'funcid \d{5}')),
                format('its generated column %s would get another value. Set the columns that it is made from to themselves', name)
         FROM generated_columns JOIN computed_columns(of) USING (name) WHERE relation = of
         UNION ALL

@@ -204,7 +204,8 @@ BEGIN
     IF type < 16384 THEN
         RETURN false;
     END IF;
-    RETURN (SELECT oid >= 16384 AND (typtype <> 'b' OR typelem <> 0) FROM pg_type WHERE oid = base_type(type));
+    RETURN (SELECT oid >= 16384 AND (typtype <> 'b' OR typelem <> 0) FROM pg_type WHERE oid = base_type(type))
+        IS NOT FALSE;  -- It may be newer than the snapshot.
 END $$;
 
 CREATE FUNCTION from_text_sql(value text, type oid) RETURNS text LANGUAGE sql STABLE
