@@ -17,7 +17,9 @@ BEGIN
 END $$;
 
 -- A restore disables triggers, and only a superuser can run one that does. `unwatched` then has the table.
-CREATE FUNCTION has_harness_rights() RETURNS boolean LANGUAGE sql STABLE RETURN pg_has_role(caller(), current_user, 'MEMBER');
+CREATE FUNCTION has_harness_rights() RETURNS boolean LANGUAGE sql STABLE AS $$
+    SELECT pg_has_role(caller(), current_user, 'MEMBER')
+$$;
 
 -- A snapshot does not show an adoption that is newer, but a unique index does.
 CREATE FUNCTION expect_no_unseen_adoption(tables oid[]) RETURNS void LANGUAGE plpgsql AS $$
