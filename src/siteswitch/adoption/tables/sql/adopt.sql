@@ -364,6 +364,6 @@ BEGIN
             ARRAY[f.child, f.parent], ARRAY['SELECT NULL::text, to_jsonb(count(*)) FROM ',
                 format(' t WHERE %s AND NOT EXISTS (SELECT FROM ', f.refers), format(' p WHERE %s)', f.matches)],
             NULL, NULL, '{"enable_seqscan": "on", "enable_hashjoin": "on", "enable_mergejoin": "on"}',
-            reading_runs_code(f.child) OR reading_runs_code(f.parent)) WHERE image::bigint > 0;
+            reading_runs_code(f.child) OR reading_runs_code(f.parent), only_reads => true) WHERE image::bigint > 0;
     END LOOP;
 END $$;
