@@ -609,8 +609,7 @@ class Tables:
     async def pass_forgotten_draws(self, known: Numbers) -> None:
         """Before a database is admitted in a new life. A schema that is yet to be upgraded leaves no margin."""
         if await self._has("name_lock"):
-            await self.call("take_numbers", json.dumps(known), timeout_s=6 * TIMEOUT_S)
-            await self.call("pass_forgotten_draws", timeout_s=6 * TIMEOUT_S)
+            await self.call("pass_forgotten_draws", json.dumps(known), timeout_s=6 * TIMEOUT_S)
 
     async def set_patterns(self, patterns: Sequence[str]) -> None:
         sql = f"""WITH gone AS (DELETE FROM {_SCHEMA}.patterns WHERE pattern <> ALL ($1::text[]))

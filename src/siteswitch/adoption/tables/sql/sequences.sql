@@ -117,7 +117,9 @@ DECLARE
     gap numeric;
 BEGIN
     IF (SELECT abs(life) <> life_number() OR owed > 0 AND (SELECT rows FROM floors) = 0 FROM store_states WHERE store = 'rows') THEN
-        seen := past_unlogged_draws(sequence, seen, current_setting('max_connections')::integer);
+        PERFORM set_number(sequence, past_unlogged_draws(sequence, seen, current_setting('max_connections')::integer), parity,
+                           sound => false);
+        RETURN;
     END IF;
     target := number_after(sequence, seen, parity);
     gap := target - next_number(sequence);
@@ -237,9 +239,10 @@ BEGIN
     PERFORM take_loose_numbers(numbers->'loose sequences');
 END $$;
 
--- Once in each life of the database, before it is admitted.
-CREATE FUNCTION pass_forgotten_draws() RETURNS void LANGUAGE plpgsql WITH SETTINGS SET lock_timeout = '2s' AS $$
+-- Before the database is admitted in a new life, with the numbers that the journal has.
+CREATE FUNCTION pass_forgotten_draws(known jsonb) RETURNS void LANGUAGE plpgsql WITH SETTINGS SET lock_timeout = '2s' AS $$
 BEGIN
+    PERFORM take_numbers(known);
     INSERT INTO bookmarks AS b VALUES ('passed the draws of earlier lives', life())
     ON CONFLICT (name) DO UPDATE SET value = excluded.value WHERE b.value <> excluded.value;
     IF FOUND THEN
@@ -247,6 +250,7 @@ BEGIN
             SELECT sequence, parity FROM adopted a, LATERAL (SELECT * FROM sequences WHERE relation = a.relation OFFSET 0) q WHERE enforced
             UNION ALL SELECT sequence, parity FROM loose_sequences OFFSET 0) kept;
     END IF;
+EXCEPTION WHEN insufficient_privilege THEN  -- `check` names the grant. The shard's other keys need not wait for it.
 END $$;
 
 -- For a table that is about to get a row, or has just been truncated. By the commit, a sequence that was just set back
