@@ -3,10 +3,14 @@
 The tests share a lab, in order. Those of test_access.py that bear on who runs the application's code are repeated here.
 """
 
+import psycopg
 import pytest
 from tests.adoption import test_access as access
 from tests.adoption.test_access import HARNESS, SCHEMA, SITES, open_parts, session, write
 from tests.adoption.test_access import _either_harness as _either_harness
+from tests.adoption.test_gateway import Gateways
+
+from siteswitch_lab.gateways import serving_plainly
 
 
 @pytest.fixture(scope="module")
@@ -71,6 +75,24 @@ test_commits_to_16_are_confined = access.test_commits_placing_and_audits_run_the
 test_16_places_rows_under_their_settings = access.test_rows_are_placed_under_the_settings_that_they_were_written_under
 test_no_setting_opens_the_fence = access.test_no_setting_opens_the_fence
 test_a_kept_row_is_confined = access.test_a_kept_row_fires_the_owners_triggers_as_the_owner
+
+
+async def test_no_routine_commits_at_the_standby(app):
+    await app.sql(app.standby, "SET ROLE shop; CREATE TABLE own_counts (n int)")
+    setting = "DO $$ BEGIN PERFORM setval('app_index_n_seq', 5000); COMMIT; END $$"
+    with serving_plainly(app.lab, app.standby), Gateways(app).connect(app.standby, autocommit=True) as client:
+        notices = []
+        client.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+        for prepare in (False, True):
+            for sql in ("DO $$ BEGIN INSERT INTO own_counts VALUES (7); END $$", "DO $$ BEGIN END $$"):
+                client.execute(sql, prepare=prepare)
+                assert client.info.transaction_status.name == "IDLE"
+            with pytest.raises(psycopg.errors.InvalidTransactionTermination):
+                client.execute(setting, prepare=prepare)
+            assert client.info.transaction_status.name == "IDLE"
+        assert client.execute("SELECT count(*) FROM own_counts").fetchall() == [(2,)]
+    assert notices == []
+    await app.sql(app.standby, "DROP TABLE own_counts")
 
 
 async def test_adopt_asks_for_the_right_to_make_the_twins_of_constraints(app):

@@ -167,6 +167,7 @@ class Requests:
         self._backend.release()
         self._begun = self._executed = self._unreported = self._backend.has_queried = False
         self._may_have_committed &= self._backend.in_block
+        self._transaction.hides_block = False
         self._backend.has_declared &= self._backend.in_block
         if not self._backend.in_block:
             self._portals.clear()
@@ -186,6 +187,7 @@ class Requests:
                     backend.tell(_COMMITTED)
                 backend.release()
                 backend.skipping, self._begun, self._executed = not committed, False, False
+                self._transaction.hides_block = False
                 return
         self._send(verb, Client.AS_THEY_ARE, request)
         self._executed = self._unreported = True
@@ -195,7 +197,7 @@ class Requests:
         if verb in (Verb.COPY, Verb.COMMIT, Verb.ROLLBACK):
             await self._channel.replies()
             if not backend.skipping and backend.tag in (b"COMMIT", b"ROLLBACK"):
-                backend.in_block = self._executed = False
+                backend.in_block = self._executed = self._transaction.hides_block = False
 
     async def _sync(self) -> None:
         backend = self._backend
@@ -203,8 +205,13 @@ class Requests:
             return await self._ready()  # The commit had its own Sync, and its success must not depend on another.
         if self._executed and not backend.in_block:
             await self._vet_locks(amid_requests=True)
+        is_hidden = self._transaction.hides_block and not backend.in_block  # A BEGIN would have made it the client's.
         if backend.in_block or not self._executed or await self._guard(_OWN_COMMIT, implicit=True) is None:
             await self._end_unguarded([SYNC])
+            if is_hidden and backend.in_block and not backend.aborted:
+                await self._end_unguarded(_OWN_COMMIT)
+            if is_hidden:
+                await self._transaction.roll_back()
         return await self._answer()
 
     async def _answer(self) -> None:

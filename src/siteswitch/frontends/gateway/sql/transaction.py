@@ -3,6 +3,7 @@
 They have names, so that the client's unnamed statement and portal outlive them.
 """
 
+import re
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -21,6 +22,7 @@ _RUN_PROBE = (wire.bind(_OWN, _PROBE), wire.execute(_OWN), wire.close_portal(_OW
 _CLOSE = (wire.close_portal(_OWN), wire.close_statement(_OWN))
 _DECODERS: dict[int, Callable[[bytes], object]] = {16: b"\1".__eq__, 17: bytes, 25: bytes.decode}
 """For boolean, bytea and text."""
+_IMPLICIT_BLOCKS_FROM = 18
 SYNC = wire.message(wire.SYNC)
 
 
@@ -37,6 +39,8 @@ class Transaction(Driver):
         super().__init__()
         self._channel, self._backend = channel, channel.backend
         self.has_probe = self._stays_open = False
+        self.hides_block = False
+        """The server has a block open that the client did not begin. See `forbid_commits`."""
         self.commit_with: Sequence[bytes] = ()
         """What to send when the guard says COMMIT."""
 
@@ -63,8 +67,14 @@ class Transaction(Driver):
             self._stays_open = False
 
     async def forbid_commits(self) -> None:
-        """From PostgreSQL 18 on, what follows another statement with no Sync between them is in an implicit block."""
-        await self.run(own(b"SELECT")[:-1])
+        """From PostgreSQL 18 on, what follows another statement with no Sync between them is in an implicit block.
+        An older server needs a real one, which stands for the implicit transaction until the client's Sync."""
+        backend = self._backend
+        if int(re.split(rb"\D", backend.settings[b"server_version"])[0]) >= _IMPLICIT_BLOCKS_FROM:
+            await self.run(own(b"SELECT")[:-1])
+        elif not self.hides_block:
+            await self.run(own(b"BEGIN")[:-1])
+            self.hides_block, backend.in_block = True, False
 
     async def mark_as_migration(self) -> None:
         """Between transactions, so that `place` waits for the next. The client may have freed the session's locks."""
@@ -79,7 +89,7 @@ class Transaction(Driver):
 
     async def hand_over(self) -> None:
         """Ready it for the guard's statements."""
-        if not self._backend.in_block:
+        if not (self._backend.in_block or self.hides_block):
             await self.fetch("BEGIN")
         if self._backend.dialect.encoding != b"UTF8" or self.commit_with[0][0] == wire.EXECUTE:
             # The server tells of a new encoding only at a Sync, and none need come before an Execute.
