@@ -41,6 +41,12 @@ psutil_times, psutil.cpu_times = psutil.cpu_times(), cpu_times
 runpy.run_path(sys.argv[0], run_name="__main__")
 """
 """Runs a script with the kernel's counters replaced, since nothing on one machine can have its time stolen."""
+HANGING_DISK = """
+#include <sys/syscall.h>
+#include <unistd.h>
+int fdatasync(int file) { while (!access("hung", F_OK)) usleep(100000); return syscall(SYS_fdatasync, file); }
+"""
+"""A server's syncs wait for as long as its data directory has that file."""
 
 
 class Cluster:
@@ -304,6 +310,32 @@ async def test_a_starved_primary_is_relieved_once_its_replica_has_room_and_no_lo
         await cluster.until("b", "SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'sync'")
         await writers.expect_all_at("b")
         assert "takes over" not in cluster.log("a")
+
+
+@pytest.fixture
+def hanging_disk(monkeypatch):
+    with tempfile.TemporaryDirectory() as folder:
+        Path(folder).chmod(0o755)
+        library = f"{folder}/hanging.so"
+        subprocess.run(["gcc", "-shared", "-fPIC", "-xc", "-o", library, "-"], input=HANGING_DISK.encode(), check=True)
+        monkeypatch.setenv("LD_PRELOAD", library)
+        yield
+
+
+@pytest.mark.skipif(not shutil.which("gcc"), reason="needs a C compiler: apt-get install gcc")
+@pytest.mark.parametrize(
+    ("hung", "other", "sign"), [("a", "b", "cannot write its log"), ("b", "a", "goes on without b")]
+)
+async def test_writes_go_on_without_a_node_whose_disk_hangs(hanging_disk, cluster, hung, other, sign):
+    await cluster.pair()
+    patient = {"ttl": 300, "postgresql": {"parameters": {"wal_sender_timeout": 0}}}  # No other rule may pass this test.
+    await cluster.ask("a", "PATCH", "config", patient | {"detection_seconds": 20})
+    async with Writers(cluster) as writers:
+        (cluster.folder / hung / "hung").touch()
+        await cluster.until_logged(other, sign)
+        await writers.until_acknowledged(other)
+        await writers.expect_all_at(other)
+        (cluster.folder / hung / "hung").unlink()  # Or the commits that wait for it could not be cancelled.
 
 
 async def test_a_replica_with_every_commit_takes_over_at_once(cluster):

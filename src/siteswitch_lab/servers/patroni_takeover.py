@@ -1,10 +1,11 @@
-"""Runs the installed Patroni with three more rules. Run `python patroni_takeover.py CONFIG` in place of `patroni`.
+"""Runs the installed Patroni with four more rules. Run `python patroni_takeover.py CONFIG` in place of `patroni`.
 
 1. A node leads only on evidence that it has every acknowledged commit. Patroni goes by a node's name, but a server
    that has restarted may be on an old disk.
 2. A peer that is silent for `detection_seconds` is given up: the replica takes over, or the primary goes on alone.
 3. A primary whose host has kept most of its processors' time for `starved_seconds` is given up too, if its replica's
    machine is healthy and has room for its work.
+4. So is a node whose log has stood still for 20 s with something to write, as when its disk hangs.
 
 Patroni's /sync key is the arbiter. A node changes it, by compare-and-set, both before it is promoted and before it
 stops waiting for its replica. So only one of the two happens, and a wrong suspicion loses nothing: the old primary can
@@ -51,6 +52,11 @@ _SETTLED = 4
 up restarts, so two nodes cannot change places more often."""
 _LONG_WORK = """SELECT count(*) FROM pg_stat_activity WHERE backend_type = 'client backend'
                 AND xact_start < now() - interval '10 s'"""
+_HUNG_S = 20.0
+_WRITING = """SELECT %s, pg_current_wal_flush_lsn()::text FROM pg_stat_activity
+              WHERE wait_event_type = 'IO' AND wait_event ~* '^wal(init)?(sync|write)$'
+              UNION SELECT application_name, flush_lsn::text FROM pg_stat_replication WHERE flush_lsn < sent_lsn"""
+"""The nodes that have some log to make durable, and how far each has come."""
 _TICK_S = 0.1
 _CALM_S = 2.0
 """A replica is not made synchronous again until it has been above suspicion for this long."""
@@ -176,6 +182,7 @@ class Ha(patroni.ha.Ha):  # type: ignore[misc]
         self._meter, self._long_work_at = _Meter(), -math.inf
         self._starved: float | None = None
         """The cores that this primary is using, while it asks to be relieved."""
+        self._writing_since: dict[tuple[str, str], float] = {}
         self._forget(None)
         threading.Thread(target=self._keep_watch, daemon=True).start()
 
@@ -191,6 +198,7 @@ class Ha(patroni.ha.Ha):  # type: ignore[misc]
         self._goal: tuple[str, _Position] | None = None
         self._caught_up_with = ""
         self._replayed, self._starved = False, None
+        self._hung: set[str] = set()
         self._ordered_at: object = None
         """The version of /sync at which an operator named this node as candidate."""
 
@@ -258,6 +266,8 @@ class Ha(patroni.ha.Ha):  # type: ignore[misc]
                 tags["log_replayed"] = True  # The position that it reports is final, and no promotion is under way.
         if self._starved is not None and self.is_leader():
             tags["starved"] = self._starved
+        if self._name in self._hung and self.is_leader():
+            tags["hung"] = True
         return tags
 
     def update_lock(self, update_status: bool = False) -> Any:
@@ -301,11 +311,22 @@ class Ha(patroni.ha.Ha):  # type: ignore[misc]
         cluster = self.cluster
         peer = self._peers.get(cluster.leader.name) if cluster.leader else None
         if (
-            not (peer and (peer.suspected or self._can_relieve()))
+            not (peer and (peer.suspected or self._is_leader_hung() or self._can_relieve()))
             or cluster.leader.member.state == PostgresqlState.RESTARTING
         ):
             return False
         return self._has_every_commit() and not (cluster.failover and not cluster.failover.scheduled_at)
+
+    def _is_leader_hung(self) -> bool:
+        return bool(self.cluster.leader.member.tags.get("hung"))
+
+    def _look_for_hung_disks(self) -> None:
+        """Such a node answers every probe. Only the primary can see that its log, or a replica's, stands still."""
+        now, writing = time.monotonic(), map(tuple, self.state_handler.query(_WRITING, self._name))
+        self._writing_since = {position: self._writing_since.get(position, now) for position in writing}
+        limit_s = max(_HUNG_S, _detection_s())
+        hung = {name for (name, _), since in self._writing_since.items() if now - since > limit_s}
+        self._hung = {self._name} if self._name in hung else hung  # It needs its replica to take over.
 
     def _can_relieve(self) -> bool:
         busy, own = self.cluster.leader.member.tags.get("starved"), self._meter.lately
@@ -326,6 +347,7 @@ class Ha(patroni.ha.Ha):  # type: ignore[misc]
         if not self.dcs.write_sync_state(self._name, None, 0, version=self.cluster.sync.version):
             return False
         why = "is on a starved machine" if self._can_relieve() else "does not answer"
+        why = "cannot write its log" if self._is_leader_hung() else why
         log.warning("%s %s, so this replica takes over.", self.cluster.leader.name, why)
         self._takeovers = [*self._takeovers[-9:], time.monotonic()]
         self.dcs.take_leader()
@@ -351,8 +373,10 @@ class Ha(patroni.ha.Ha):  # type: ignore[misc]
             self.demote("immediate")
         else:
             self._ask_for_relief()
+            self._look_for_hung_disks()
             since = time.monotonic() - _CALM_S
             suspects = {name for name, peer in self._peers.items() if peer.suspected_at > since}
+            suspects |= self._hung - {self._name}
             self.cluster = _with(cluster, members=[_nosync(m) if m.name in suspects else m for m in cluster.members])
             try:
                 if self._drop_from_key():
@@ -391,7 +415,7 @@ class Ha(patroni.ha.Ha):  # type: ignore[misc]
         kept = {name: peer for name, peer in self._peers.items() if peer.wanted}
         self._peers = {name: kept.get(name) or _Peer(login) for name, login in logins.items()}
         self._meter.tick(_starved_s())
-        limit_s = float(global_config.get("detection_seconds") or DETECTION_SECONDS)
+        limit_s = _detection_s()
         flips = sum(at > time.monotonic() - _FLIPS_WITHIN_S for at in self._takeovers)
         for name, peer in self._peers.items():
             peer.tick(limit_s * 2 ** max(0, flips + 1 - _FLIPS) if cluster.sync.leader_matches(name) else limit_s)
@@ -399,6 +423,10 @@ class Ha(patroni.ha.Ha):  # type: ignore[misc]
                 self.wakeup()
         if self._should_take_over() or self.state_handler.state == PostgresqlState.RESTARTING:
             self.wakeup()  # To take over, or to tell the replica of the restart in time.
+
+
+def _detection_s() -> float:
+    return float(global_config.get("detection_seconds") or DETECTION_SECONDS)
 
 
 def _starved_s() -> float:
