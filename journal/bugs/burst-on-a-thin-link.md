@@ -11,3 +11,5 @@
 **Cost.** A dead peer ends such a call after 3.5 s, where the timeouts were 1.5 to 2.5 s. Writes are refused while over 16 MiB have been unsafe for half a second.
 
 **Test.** tests/simulation/test_thin_links.py, and model/appends.pml.
+
+**Elsewhere.** A rejoin's reads of voided entries, the copying of findings between the sites and a keeper's mending had fixed timeouts on pages of any size too. They also last while their peer lives. The test of that, in the same file, leaves out the mending.

@@ -9,16 +9,21 @@ from functools import partial
 import pytest
 from steps import until
 from test_carried import CARRYING, offences
+from test_transactions import is_whole_or_absent, miss_a_transaction_that_deletes
 
+from siteswitch.controller.controller import Controller
+from siteswitch.journal.keeper import Keeper
 from siteswitch.protocol.journal import Intent
-from siteswitch.protocol.messages.keepers import Append
+from siteswitch.protocol.messages.controllers import Changes
+from siteswitch.protocol.messages.keepers import Append, Read
 from siteswitch.protocol.messages.scribes import Intend
 from siteswitch.protocol.operations import Failover, Rejoin
 from siteswitch.recovery.report import carried
 from siteswitch.scribe import term
 from siteswitch.scribe.followers import Follower
 from siteswitch_lab.simulation.clients import Change
-from siteswitch_lab.simulation.layout import ALL
+from siteswitch_lab.simulation.layout import ALL, Layout
+from siteswitch_lab.simulation.run import run_script
 
 SCRIBE, WITNESS = "east-scribe-0", "witness-keeper-0"
 THIN_BYTES_PER_S, INTENT_BYTES, FILE_BYTES = 200_000, 10_000, 200_000
@@ -139,3 +144,30 @@ async def ask_while_nothing_is_safe(scene):
 
 def test_status_says_that_writes_are_down_while_the_scribe_makes_nothing_safe():
     assert offences(ask_while_nothing_is_safe) == []
+
+
+async def rejoin_after_a_forced_failover(world, *cast):
+    assert await miss_a_transaction_that_deletes(is_whole_or_absent, world, *cast)
+    assert world.state().sites["east"].standing == "member"
+    assert {line.state for line in world.storage.sites["east"].findings()} == {"restored"}
+
+
+@pytest.mark.parametrize(
+    ("part", "is_large", "seconds"),
+    [
+        (Keeper, lambda call: isinstance(call, Read) and call.voided, 4),
+        (Controller, lambda call: isinstance(call, Changes), 11),
+    ],
+    ids=["voided entries", "findings"],
+)
+def test_a_rejoin_waits_for_pages_that_are_slow_to_cross(part, is_large, seconds, monkeypatch):
+    handle = part.handle
+
+    async def slowly(self, call):
+        reply = await handle(self, call)
+        if is_large(call):
+            await asyncio.sleep(seconds)
+        return reply
+
+    monkeypatch.setattr(part, "handle", slowly)
+    assert run_script(rejoin_after_a_forced_failover, Layout()).offences == []

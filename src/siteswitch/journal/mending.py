@@ -15,7 +15,7 @@ from typing import Any
 from siteswitch.config import Config
 from siteswitch.journal.client import Journal
 from siteswitch.journal.log import Damaged, Log
-from siteswitch.network.calls import Network, Unreachable
+from siteswitch.network.calls import WHILE_ALIVE_S, Network, Unreachable
 from siteswitch.protocol import quorum
 from siteswitch.protocol.journal import Entry
 from siteswitch.protocol.messages import Call
@@ -79,7 +79,8 @@ class Mender:
         while True:
             tips = await self._journal.ask(Peek(), _ASK_S, nodes=self._peers)
             for toward in sorted(version for version in {old.end_of_damage(after), safe, old.end} if version > after):
-                for page in (await self._journal.ask(Read(after, toward=toward), _ASK_S, nodes=self._peers)).values():
+                pages = await self._journal.ask(Read(after, toward=toward), WHILE_ALIVE_S, nodes=self._peers)
+                for page in pages.values():
                     if page and page.entries and page.start < toward and all(entry.intact for entry in page.entries):
                         log.warning("fetched the entries after %s from a peer", show(after))
                         return page.entries

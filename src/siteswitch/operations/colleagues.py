@@ -5,7 +5,7 @@ import contextlib
 import math
 from functools import partial
 
-from siteswitch.network.calls import NotDelivered, Unreachable
+from siteswitch.network.calls import WHILE_ALIVE_S, NotDelivered, Unreachable
 from siteswitch.protocol.cases import Finding
 from siteswitch.protocol.messages import Call, Reply
 from siteswitch.protocol.messages.auditors import Ping
@@ -108,7 +108,7 @@ class Colleagues:
             unstored: set[int] = set()
             while True:
                 asked = skipping(self._cursor, unstored, len(self._site.stores.cells))
-                cursor, operations, findings = await self.call_peer(Changes(asked), 10.0)
+                cursor, operations, findings = await self.call_peer(Changes(asked), WHILE_ALIVE_S)
                 self._read_at = clock.now()
                 for operation in operations:
                     await self._casebook.save(operation)
