@@ -5,6 +5,7 @@ import copy
 import random
 from dataclasses import replace
 from functools import partial
+from unittest.mock import patch
 
 import pytest
 from steps import FILE, PAGE
@@ -19,6 +20,7 @@ from siteswitch.protocol import writing
 from siteswitch.protocol.messages.parcels import Keep
 from siteswitch.protocol.messages.uploads import PIECE_BYTES, Deposit, Forward
 from siteswitch.protocol.operations import Failover, Rejoin, Switch
+from siteswitch.runtime.faults import Undeletable
 from siteswitch_lab.simulation.clients import FILES, PAGES
 from siteswitch_lab.simulation.layout import MIXED
 from siteswitch_lab.simulation.run import run_script
@@ -163,6 +165,23 @@ async def crowd_the_link(scene):
 
 def test_clients_are_not_kept_waiting_for_a_full_link():
     assert offences(crowd_the_link) == []
+
+
+async def trail_beside_a_bucket_that_removes_nothing(scene):
+    async def refuse(*_):
+        raise Undeletable("403 Forbidden")
+
+    with patch.object(scene.world.storage.sites["west"].bodies["blobs"], "try_write", refuse):
+        with scene.faults.lagging("blobs", 5):
+            assert (await scene.put(**LARGE)).bare
+        await asyncio.sleep(10)
+        assert (await scene.put(**LARGE)).forwarded
+        await asyncio.sleep(3)
+        assert (await scene.status()).at_risk_keys == 0
+
+
+def test_a_standby_that_may_not_delete_is_given_uploads_again_and_counts_as_keeping_up():
+    assert offences(trail_beside_a_bucket_that_removes_nothing) == []
 
 
 async def give_the_put_another_body(scene):

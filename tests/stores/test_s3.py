@@ -6,6 +6,7 @@ import os
 from contextlib import asynccontextmanager, nullcontext
 from urllib.parse import quote
 
+import obstore
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
@@ -14,6 +15,7 @@ from msgspec.structs import replace
 from siteswitch.payload import Payload
 from siteswitch.protocol.keys import Body, Revision, key_hash
 from siteswitch.protocol.originals import Original
+from siteswitch.site.trials import attempt
 from siteswitch.site.wholeness import flaws
 from siteswitch.stores.adopted_bucket import ExactBucket, Listed, Rejected
 from siteswitch.stores.base import Busy, Unreadable
@@ -69,6 +71,15 @@ async def test_the_object_of_a_trial_that_was_cut_short_is_removed(config, kind,
     monkeypatch.setattr(s3, "_ABANDONED_S", 0, raising=False)
     await store.install()
     assert not (await store._read(stored))[0]
+
+
+async def test_a_bucket_that_only_refuses_deletes_is_not_said_to_take_no_write(config, kind, monkeypatch):
+    async def refuse(*_):
+        raise obstore.exceptions.PermissionDeniedError("403 Forbidden")
+
+    monkeypatch.setattr(obstore, "delete_async", refuse)
+    [problem] = await attempt("west blobs", "write", S3Bodies(config).try_write(kind), 60)
+    assert problem.severity == "degraded" and "removes no deleted body" in problem.problem
 
 
 async def test_no_foreign_name_stops_a_scan_or_hides_an_object_of_ours(make_lab, kind):

@@ -7,13 +7,14 @@ body, as it does at the writer.
 import asyncio
 import secrets
 from collections.abc import AsyncIterator
+from contextlib import suppress
 
 import zstandard
 
 from siteswitch.payload import Payload
 from siteswitch.protocol.messages.uploads import PIECE_BYTES, Abandon, Deposit, Forward, TryLane
 from siteswitch.protocol.versions import epoch_of
-from siteswitch.runtime.faults import Busy, Fault, no_room
+from siteswitch.runtime.faults import Busy, Fault, Undeletable, no_room
 from siteswitch.runtime.tasks import Signal
 from siteswitch.site import Site
 
@@ -72,7 +73,8 @@ class Deposits:
         elif isinstance(call, Abandon):
             self._drop(call.upload)
         elif call.store != "rows":
-            await self._site.stores.cells[call.cell].bodies[call.store].try_write(secrets.token_hex(8))
+            with suppress(Undeletable):
+                await self._site.stores.cells[call.cell].bodies[call.store].try_write(secrets.token_hex(8))
         return None
 
     def _take(self, call: Forward) -> None:

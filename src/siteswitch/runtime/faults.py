@@ -18,6 +18,10 @@ class Busy(StoreError):
     """The store itself answered that it could not do this in time. So it is running."""
 
 
+class Undeletable(StoreError):
+    """The store took a trial's object and gave it back, but would not remove it."""
+
+
 FAULTS = (Fault, TimeoutError)
 
 

@@ -69,7 +69,9 @@ class Limiter:
             try:
                 answer = await request()
             except StoreError as error:
-                self._narrow(began, max(clock.now() - began, _FIRST_TIMES * _SLOW_S * isinstance(error, Busy)))
+                late_s = max(clock.now() - began, _FIRST_TIMES * _SLOW_S * isinstance(error, Busy))
+                if priority != Priority.SCRUB or late_s > _SLOW_S:  # A store that refuses removals is not overloaded.
+                    self._narrow(began, late_s)
                 raise
             took_s = clock.now() - began
             self._quickest_s = min(self._quickest_s, took_s)

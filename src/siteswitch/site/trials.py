@@ -12,7 +12,7 @@ from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.journal import SiteState, State, Store
 from siteswitch.protocol.keys import Key
 from siteswitch.runtime import clock
-from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.faults import FAULTS, Undeletable
 from siteswitch.stores.base import NodeSilent, Rows, StoreError
 from siteswitch.stores.sharded import Stores
 
@@ -52,6 +52,9 @@ async def attempt(where: str, what: str, work: Awaitable[object], limit_s: float
             await work
     except ConfigError as error:
         return [Problem(where, str(error), "Give the secret to every process, and to `check` if none runs.", "outage")]
+    except Undeletable as error:
+        problem = f"It takes writes, but removes no deleted body: {str(error).rstrip('.')}."
+        return [Problem(where, problem, "Give its key the right to delete objects.", "degraded")]
     except FAULTS as error:
         reason = str(error).rstrip(".") or f"it does not answer in {limit_s:.0f} s"
         fix = "Start it, make room in it, or correct its address, password or rights."

@@ -20,6 +20,7 @@ from siteswitch.payload import CHUNK_BYTES, Payload
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
+from siteswitch.runtime.faults import Undeletable
 from siteswitch.runtime.retry import Headway
 from siteswitch.runtime.tasks import each
 from siteswitch.stores.adopted_bucket import ExactBucket
@@ -174,9 +175,14 @@ class S3Bodies:
         stored, payload = _TRIALS + name.encode().hex(), Payload(os.urandom(_TRIAL_BYTES))
         await self._write(stored, payload)
         found, _ = await self._read(stored)
-        await self._delete(stored)
         if found != payload.read():
             raise StoreError(f"{self._name} did not return an object that it had just stored")
+        try:
+            await self._delete(stored)
+        except StoreError as error:
+            if isinstance(error.__cause__, obstore.exceptions.PermissionDeniedError):
+                raise Undeletable(str(error)) from error
+            raise
 
     async def put(self, object_: ObjectId, payload: Payload, *, replace: bool = False) -> None:
         self.sightings.note(object_, payload.digest, await self._write(name_of(object_), payload))
