@@ -1,13 +1,13 @@
-# A delete that never committed let a page be served without its file
+# A delete with no outcome let a page be served while its file was lost
 
-**Found by** seed 5 of the simulator, once [the early repair](../repair-at-once.md) had shifted its timing. The repair itself had no part in it.
+**Found by** seed 1 of the simulator, under [its new rule for links](../one-rule-for-links.md).
 
-**How it showed.** A page was served, and the file that it listed, which a failover had lost, answered 404.
+**How it showed.** A file was lost in a failover, and somebody deleted it while the journal had no quorum. The file still answered 503, and its page 200.
 
-**Cause.** A web process had journaled a delete of that file, and died before the commit. A read excuses a link while its key's delete is undecided, so that deleting a file takes no page down. It did so even where the listed version had never been here.
+**Cause.** A delete that might yet be refused excused any link whose pinned version was here.
 
-**Fix.** An undecided delete excuses a link only if this site has the row that the link names.
+**Fix.** It excuses no key that is lost.
 
-**Cost.** At the standby, a page whose file has not arrived stays unavailable until that file's delete is decided, which takes one more round trip.
+**Cost.** None.
 
-**Test.** tests/simulation/test_undecided_links.py.
+**Test.** `test_the_promises_hold_and_the_sites_recover`, in tests/simulation/test_seeds.py, at seed 1.

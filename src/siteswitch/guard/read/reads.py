@@ -379,9 +379,11 @@ class Reader:
         head, judge = pointer.row.head, self._holder.judge
 
         def is_excused() -> bool:
-            """A delete that may yet be refused excuses no version that has never been here."""
+            """A delete that may yet be refused excuses no lost key, and no version that has never been here."""
             verdict = judge(link.key, max(link.version, head.version, pointer.lost))
-            return verdict == "deleted" or (verdict == "undecided" and head.version >= link.version)
+            return verdict == "deleted" or (
+                verdict == "undecided" and head.version >= link.version and not pointer.lost
+            )
 
         if is_excused():
             return 0
