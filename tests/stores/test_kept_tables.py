@@ -1,11 +1,14 @@
 """No command of an owner's leaves an adopted table in a state that the harness cannot keep."""
 
+import contextlib
+
 import asyncpg
 import pytest
 from tests.stores.owners import open_shop as open_shop
 from tests.stores.test_postgres import make as make
 
 from siteswitch.protocol.layouts import divergences
+from siteswitch.stores.base import StoreError
 
 pytestmark = pytest.mark.timeout(300)
 
@@ -132,3 +135,24 @@ async def test_observing_lists_a_change_of_type_that_may_change_values(shop):
     await shop.tables.call("take", "public.seen", "table:seen", False, False, 1)
     await shop.run("ALTER TABLE seen ADD note text; ALTER TABLE seen ALTER price TYPE bigint USING price * 100")
     assert [(one["operation"], one["statements"]) for one in await shop.tables.bypasses()] == [("ALTER TYPE", 1)]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="docs/known-issues.md")
+async def test_no_table_is_served_without_a_rule_that_a_superuser_has_just_dropped_unwatched(shop):
+    await shop.tables.call("note_storage")
+    await shop.run("SET event_triggers = off; DROP TRIGGER mine ON t", "postgres")
+    with pytest.raises(StoreError, match="trigger mine"):
+        await shop.tables.standing()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+async def test_a_change_of_owner_does_not_stop_the_standby_s_tables(shop):
+    await shop.run(
+        """CREATE FUNCTION fits() RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RETURN true; END';
+           CREATE FUNCTION other() RETURNS boolean RETURN true;
+           CREATE TABLE made (id int PRIMARY KEY, fits boolean DEFAULT fits())"""
+    )
+    await shop.adopt("made")
+    with contextlib.suppress(asyncpg.InsufficientPrivilegeError):
+        await shop.run("ALTER FUNCTION public.other OWNER TO visitor", "postgres")
+    assert await shop.arrive("made", {"id": "1"}) == []

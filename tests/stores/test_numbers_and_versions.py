@@ -11,6 +11,7 @@ from siteswitch.protocol.layouts import differences, sequence_obstacles
 
 pytestmark = pytest.mark.timeout(300)
 
+STILL_OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/numbers-handed-out-again.md")
 COUNTING = "CREATE SEQUENCE tickets; CREATE TABLE t (id serial PRIMARY KEY, ticket bigint DEFAULT nextval('tickets'))"
 
 
@@ -34,6 +35,7 @@ async def draw(connection, sequence, count=1):
         ("ALTER SEQUENCE t_id_seq RESTART", "SELECT nextval('t_id_seq')"),
         ("ALTER SEQUENCE tickets RESTART", "SELECT nextval('tickets')"),
         ("SELECT setval('tickets', 1)", "INSERT INTO t DEFAULT VALUES RETURNING ticket"),
+        pytest.param("SELECT setval('tickets', 1)", "SELECT nextval('tickets')", marks=STILL_OPEN),
     ],
 )
 async def test_a_sequence_that_is_set_back_repeats_no_number_within_that_transaction(counting, restart, use):
@@ -45,7 +47,8 @@ async def test_a_sequence_that_is_set_back_repeats_no_number_within_that_transac
     assert await owner.fetchval(use) > last
 
 
-async def test_a_database_that_has_forgotten_its_last_draws_goes_on_above_them(counting):
+@pytest.mark.parametrize("count", [100, pytest.param(100_000, marks=STILL_OPEN)])
+async def test_a_database_that_has_forgotten_its_last_draws_goes_on_above_them(counting, count):
     server, database = counting.server, counting.tables.database
     await database.fetch("SELECT admit(life(), 0, 0)")
     server.stop()
@@ -53,7 +56,7 @@ async def test_a_database_that_has_forgotten_its_last_draws_goes_on_above_them(c
     await server.start()
     owner = await counting.connect()
     known = await draw(owner, "tickets", 50_000)
-    given = [await draw(owner, sequence, 100) for sequence in ("t_id_seq", "tickets")]
+    given = [await draw(owner, sequence, count) for sequence in ("t_id_seq", "tickets")]
     server.stop()
     server.disk = earlier
     await server.start()
