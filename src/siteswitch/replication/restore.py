@@ -13,6 +13,7 @@ from siteswitch.replication.pace import Pace
 from siteswitch.replication.source import Source
 from siteswitch.replication.tombstones import W, undeleted
 from siteswitch.replication.transfer import OnFailure, Wanted, copy
+from siteswitch.replication.trust.beacons import note_mended
 from siteswitch.runtime.tasks import together
 from siteswitch.site.wholeness import flaws
 from siteswitch.stores.base import Bodies
@@ -67,6 +68,7 @@ async def copy_back(
     copied = await copy_bodies(
         source, stores, cell, flawed, absent=absent, pace=pace, stranded=stranded, on_failure=on_failure
     )
+    await note_mended(cell, () if stranded else copied)
     plain = [row for row in copied if row.version in absent and row.body and row.body.store == "content"]
     if not (plain and (beaten := await flaws(cell.bodies["content"], plain))):
         return {row.version for row in copied}
@@ -94,7 +96,7 @@ async def copy_bodies(
 
 
 async def put_back(stores: Stores, cell: Cell, row: Head | Revision, body: Payload) -> None:
-    """For a caller that has the bytes in hand."""
+    """For a caller that has the bytes in hand. It owes `note_mended`, which it may give for many at once."""
     assert row.body
     await cell.bodies[row.body.store].put((row.key, row.version), body, replace=True)
     await undeleted(stores, [row])

@@ -23,6 +23,7 @@ from siteswitch.protocol.requests import giving_up, passing_over, relinking, req
 from siteswitch.protocol.versions import Version
 from siteswitch.protocol.writing import is_repair
 from siteswitch.replication.restore import put_back
+from siteswitch.replication.trust.beacons import note_mended
 from siteswitch.site import Site
 from siteswitch.site.wholeness import is_whole
 from siteswitch.stores.base import StoreError
@@ -123,6 +124,7 @@ async def _put_back(stores: Stores, head: Head, first: Version, named: Body, bod
         if await is_whole(stores, (head.key, first), named):
             return
     await put_back(stores, stores.cell(head.key), head, body)
+    await note_mended(stores.cell(head.key), [head])
 
 
 async def _may_be_given_up(site: Site, key: Key, head: Version) -> bool:

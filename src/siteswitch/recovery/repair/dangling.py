@@ -7,6 +7,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from siteswitch.guard.errors import ConditionFailed
+from siteswitch.payload import Payload
 from siteswitch.protocol.cases import Finding, newest_by_key
 from siteswitch.protocol.findings import OPEN, Ending, by_key, end
 from siteswitch.protocol.keys import Head, Key, Link, Revision, Write
@@ -16,6 +17,7 @@ from siteswitch.protocol.versions import Version, show
 from siteswitch.recovery.repair.means import Means, over, runs_of_rows
 from siteswitch.replication.bodies import body_size, intents_of, missing_bodies
 from siteswitch.replication.restore import put_back
+from siteswitch.replication.trust.beacons import note_mended
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.limiter import Priority
 from siteswitch.runtime.tasks import each
@@ -153,7 +155,7 @@ async def _restore(
     """What became of those whose own body could not be put back. A key with no findings in `ours` is not written."""
     here = means.site.stores
     revisions = await here.revisions((key, heads[key].version) for key in lacking)
-    remedies = dict.fromkeys(lacking, OPEN)
+    remedies, back = dict.fromkeys(lacking, OPEN), list[Revision]()
 
     async def restore(revision: Revision) -> None:
         assert revision.body
@@ -161,11 +163,18 @@ async def _restore(
             if body := await means.body_of(revision):
                 for stores in lacking[revision.key]:
                     await put_back(stores, stores.cell(revision.key).at(Priority.RECOVERY), revision, body)
-                del remedies[revision.key]
+                back.append(revision)
             elif revision.key in ours:
                 remedies[revision.key] = await _last_resort(means, revision, heads[revision.key], ours[revision.key])
 
     await each_by_size((r for r in revisions if r.body and r.key in remedies), body_size, restore, _AT_ONCE)
+    with contextlib.suppress(*FAULTS):
+        for stores in means.everywhere:
+            here_too = [row for row in back if any(one is stores for one in lacking[row.key])]
+            for cell in stores.cells:
+                await note_mended(cell, (row for row in here_too if stores.shard_index(row.key) == cell.index))
+        for revision in back:
+            del remedies[revision.key]
     return remedies
 
 
@@ -188,23 +197,52 @@ async def _last_resort(means: Means, revision: Revision, head: Head, ours: list[
         written = await means.write(replace(write, revision=again), body)
         return Ending("restored", "rendered again") if written else OPEN
     if not means.give_up or await _awaits_a_replay(means, head, ours):
+        if means.peer and not unasked:
+            await _keep_at_both_sites(means, await _fallback(means, head))
         return OPEN
-    rows, report = means.site.stores.shard(head.key), max(ours, key=lambda finding: finding.version).operation
-    versions = [
-        r.version for r in await rows.history(head.key, data=False) if head.last_delete < r.version < head.version
-    ]
-    left, ending = Revision(head.key, 0, deleted=True, data=request), KEY_REMOVED
-    passed_over: list[Finding] = []
-    for version in versions:
-        for older in await rows.revisions([version]):
-            if older.body and not (body := await means.body_of(older)):
-                passed_over.append(Finding(report, head.key, version, "dangling", (older.body.store,)))
-            else:
-                left, ending = older, Ending("given_up", f"rolled back to {show(version)}")
-        if not left.deleted:
-            break
+    older, body, bodiless = await _fallback(means, head)
+    left = older or Revision(head.key, 0, deleted=True, data=request)
+    ending = Ending("given_up", f"rolled back to {show(older.version)}") if older else KEY_REMOVED
+    report = max(ours, key=lambda finding: finding.version).operation
+    passed_over = [Finding(report, head.key, r.version, "dangling", (r.body.store,)) for r in bodiless if r.body]
     # A resend of one of these must not be told that it has been stored. The intent says so if the findings are lost.
     await record_damage(means.site.stores, [end(finding, ending) for finding in passed_over])
     passed = tuple(one.version for one in passed_over)
     write = replace(write, revision=left, request=request, passed_over=passed, dated=True)
     return ending if await means.write(write, body) else OPEN
+
+
+class _Fallback(NamedTuple):
+    """What a give-up would leave a key at."""
+
+    revision: Revision | None
+    body: Payload | None
+    bodiless: list[Revision]
+    """The newer ones that it passes over."""
+
+
+async def _fallback(means: Means, head: Head) -> _Fallback:
+    """Both sites' rows count, since one that was filled by a full copy has only each key's head."""
+    holders: dict[Version, Rows] = {}
+    for rows in (stores.shard(head.key) for stores in means.everywhere):
+        for one in await rows.history(head.key, data=False):
+            if head.last_delete < one.version < head.version:
+                holders.setdefault(one.version, rows)
+    bodiless: list[Revision] = []
+    for version in sorted(holders, reverse=True):
+        for older in await holders[version].revisions([version]):
+            if (body := await means.body_of(older)) or not older.body:
+                return _Fallback(older, body, bodiless)
+            bodiless.append(older)
+    return _Fallback(None, None, bodiless)
+
+
+async def _keep_at_both_sites(means: Means, fallback: _Fallback) -> None:
+    """Either may be lost before the operator gives the key's head up."""
+    if older := fallback.revision:
+        for stores in means.everywhere:
+            cell, name = stores.cell(older.key).at(Priority.RECOVERY), (older.key, older.version)
+            if not await cell.rows.holds([name]):
+                await cell.rows.copy_in([older])
+            if fallback.body and not await is_whole(stores, name, older.body):
+                await put_back(stores, cell, older, fallback.body)

@@ -18,11 +18,8 @@ from siteswitch.protocol.trust import (
 )
 from siteswitch.protocol.versions import NEWER_THAN_ANY, ORIGIN, Version, show
 from siteswitch.protocol.voids import is_void
-from siteswitch.replication.trust.watch import (
-    beacon_name,
-    report_loss,
-    stored_mark,
-)
+from siteswitch.replication.trust.beacons import beacon_name, may_lack_mended, stored_mark
+from siteswitch.replication.trust.watch import report_loss
 from siteswitch.runtime import clock
 from siteswitch.site import Site
 from siteswitch.site.notices import doubt_cell
@@ -180,6 +177,11 @@ class BodyWatch:
             log.warning("the %s of %s went back to %s", store, shard_name(cell.index), show(found))
         # A history that was given up may have removed any older body.
         voided = after != state and is_void(await cell.rows.voids(), found)
+        # A watch that has only just begun cannot tell whether the store went back, and so takes it to have.
+        may_have = after != state or (self._expected == 1 and found < recorded_through(state))
+        if may_have and found >= start and await may_lack_mended(cell, store, found):
+            await report_loss(self._site, cell, store)
+            return True
         await cell.rows.rewind(store, 0 if voided else found, owed=after.owed if isinstance(after, RolledBack) else 0)
         if after != state and isinstance(after, RolledBack):
             await doubt_cell(self._site, cell.index)

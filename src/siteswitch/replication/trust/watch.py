@@ -25,6 +25,7 @@ from siteswitch.protocol.trust import (
     is_admitted,
 )
 from siteswitch.protocol.versions import Version
+from siteswitch.replication.trust.beacons import beacon_name, stored_mark
 from siteswitch.replication.trust.commits import CommitSearch
 from siteswitch.runtime.faults import Fault
 from siteswitch.runtime.tasks import together
@@ -204,12 +205,3 @@ async def vouch(cell: Cell, store: BodyStore, incarnation: str, since: Version, 
 
 def _site_of(site: Site, cell: Cell) -> str:
     return site.name if cell.rows is site.stores.cells[cell.index].rows else site.peer_name
-
-
-def beacon_name(cell: Cell) -> str:
-    return f"-shard-{cell.index + 1}"
-
-
-async def stored_mark(cell: Cell, store: BodyStore) -> Version:
-    """The watermark inside the store. Until the cell has its own, that of a bulk load for all cells counts."""
-    return await cell.bodies[store].beacon(beacon_name(cell)) or await cell.bodies[store].beacon()

@@ -14,6 +14,7 @@ from siteswitch.protocol.journal import Lane
 from siteswitch.protocol.messages.transfers import AwaitMarks
 from siteswitch.protocol.versions import Version
 from siteswitch.replication.trust import body_stores, watch
+from siteswitch.replication.trust.beacons import stored_mark
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.tasks import together
@@ -39,7 +40,7 @@ async def marks_at(
         marks = {lane: min(record.marks[lane]) for lane in call.lanes}
         # A store that came back empty may not have been noticed yet, so only its own copy of the mark counts.
         if stores := [store for store in cell.bodies if marks.get(store, -1) >= call.version]:
-            marks.update(zip(stores, await together(watch.stored_mark(cell, store) for store in stores), strict=True))
+            marks.update(zip(stores, await together(stored_mark(cell, store) for store in stores), strict=True))
         for store in stores:
             if watches and marks[store] < call.version:
                 watches[store].hurry()
