@@ -73,7 +73,6 @@ The guest was ready after 1.001 times the files' bytes had been sent. The stores
 - After an incomplete failover a guest must begin again under a new name, since no rejoin takes voided writes out of it.
 - `adopt` does not compare a guest, so an adopted table must not be migrated while one is there.
 - A row that the writer has lost unnoticed is not taken from the standby. The manual has an audit run first.
-- Two holders of one seat share its numbers for blind epochs. An operator who forced each in turn to go on alone could give both the same epoch. A forced failover must name every silent guest, which makes that take two false statements or two stops.
 
 ## Sealing keys
 

@@ -3,8 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
+from siteswitch.protocol import seats
 from siteswitch.protocol.election import Candidate, Mandate, Refusal, Undecided
 from siteswitch.protocol.journal import SiteState, State
+from siteswitch.protocol.levels import LEVEL
 from siteswitch.protocol.messages.keepers import Tip
 from siteswitch.protocol.versions import pack
 
@@ -84,3 +86,20 @@ def test_a_failover_needs_the_promise_of_its_own_keeper_and_fences_the_other_sit
     state = ballot.opening_state(before, "new", 7, tip.last, tip.last)
     assert (state.writer, state.opened, state.sites["east"].standing) == ("west", pack(7, 91), "fenced")
     assert not state.voids
+
+
+def test_a_site_that_missed_its_replacement_and_its_successor_never_go_on_alone_in_one_epoch():
+    roster, listed = PLACES | {"north": ("n",)}, seats.Listed(("east", "west", "north"), ("witness",))
+    tip = tips("w", attentive=False)["w"]
+    before = replace(tip.state, level=LEVEL)
+    before = seats.invited(before, seats.seating(before, listed), "north", is_site=True, mbit=0)
+    shared = seats.shared(before, "west", LAST - 2)
+    after = seats.handed_over(shared, seats.seating(shared, listed), LAST - 1)
+
+    def epoch(site, state):
+        mandate = Mandate("op", tuple(place for place in roster if place != site))
+        return (
+            Candidate(roster, listed.sites, "east", site, mandate).stand({site[0]: replace(tip, state=state)}).epoch(0)
+        )
+
+    assert abs(epoch("west", before) - epoch("north", after)) > 200

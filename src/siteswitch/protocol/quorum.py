@@ -93,16 +93,21 @@ def may_follow_blind(promised: int, epoch: int) -> bool:
     return promised // half > epoch // half and promised - epoch > _UNFINISHED_GAP
 
 
-def blind_epoch(promised: Iterable[int], site_index: int, *, was_stopped: bool = False, shared: bool = False) -> int:
+def blind_epoch(
+    promised: Iterable[int], site_index: int, *, was_stopped: bool = False, shared: bool = False, successions: int = 0
+) -> int:
     """For a failover that cannot know what the other site did alone: far above its epochs, and never one of them.
 
     If both sites are told to go on, the one that is told later was stopped when the other was told. So a site that
     has been stopped counts further than one that has not, and the later order wins when they meet. An epoch that is
     `shared` by two places counts furthest, since only such a one takes deletes.
+
+    A site that has missed the handing over of its seat takes it for its own, so successive holders' numbers differ.
     """
     strides = _STRIDES_OF_TWO_PLACES if shared else _STRIDES_AFTER_A_STOP if was_stopped else 1
     half = _BLIND_STRIDE // 2
-    return ((max(promised) + half) // _BLIND_STRIDE + strides) * _BLIND_STRIDE + site_index * half + 2
+    own = site_index * half + successions % 2 * half // 2
+    return ((max(promised) + half) // _BLIND_STRIDE + strides) * _BLIND_STRIDE + own + 2
 
 
 def lone_epoch(promised: int) -> int | None:

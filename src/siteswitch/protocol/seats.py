@@ -172,6 +172,7 @@ def handed_over(state: State, now: Seating, at: Version) -> State:
     sites = {state.writer: replace(state.sites[state.writer], overcollected=False), new: heir}
     order = tuple(new if name == old else name for name in now.sites)
     seats = replace(state.seats, sites=order, guest=leaver, changed_at=at, by_journal=True)
+    seats = replace(seats, successions=seats.successions + (state.level > 1))
     return replace(state, voters=voters, sites=sites, seats=seats)
 
 
