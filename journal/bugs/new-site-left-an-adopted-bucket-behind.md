@@ -6,7 +6,7 @@
 
 **Cause.** Only the standby's database recorded that the first copy was unfinished, and the record left with it. The lack of a record passed for good news.
 
-**Fix.** `unfinished_copies` demands proof for each bucket that the configuration names. Without it a guest is not ready, `place replace` is refused at the writer, and so is a switch to any site but the bucket's own.
+**Fix.** `unfinished_copies` demands proof for each bucket that the configuration names. Without it a guest is not ready, `place replace` is refused at the writer, and so is a switch to any site but the bucket's own. That also covers a standby which was rebuilt, as a later check found. `check` names it, and `status` does not.
 
 **Cost.** A bucket that is named but was never adopted now stops a switch away from its site.
 

@@ -4,6 +4,7 @@ import asyncio
 from contextlib import ExitStack
 
 from steps import FILE, PAGE, until, write
+from test_duties import problems
 from test_seats import BARE, await_ready, done, fill, invite, play, refused, status
 
 from siteswitch.config.settings import Bucket
@@ -103,6 +104,7 @@ def test_no_seat_or_switch_goes_to_a_site_that_has_no_record_of_a_first_copy():
         assert not (await status(world)).seats.guest_ready
         await refused(operator, PlaceReplace("west", "north"), "The first copy of media is not finished")
         await refused(operator, Switch("west"), "The first copy of media is not finished at west")
+        assert "The first copy of media is not finished at west" in await problems(world)
         world.config.adopt.buckets.clear()
 
     play(script, BARE)

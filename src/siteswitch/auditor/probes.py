@@ -86,7 +86,7 @@ class Prober:
             return Probed(tried) if tried else None
         unprotected = bare.fresh() if depth == "check" and not tried else bare.get(TRIAL_S)
         probed = Probed(tried + reviewed, unprotected=await unprotected, marks={} if tried else self._marks[part.name])
-        if depth == "switch" and part.store == "rows" and 0 in part.indexes and not tried:
+        if depth in ("switch", "check") and part.store == "rows" and 0 in part.indexes and not tried:
             probed.problems += await self._unfinished_copies()
         if depth == "check" and part.store == "rows" and not any(found.severity == "outage" for found in tried):
             try:
@@ -97,8 +97,10 @@ class Prober:
 
     async def _unfinished_copies(self) -> list[Problem]:
         """The record that `adopt` leaves at the standby is gone once its database has been rebuilt."""
+        if self._of != self._site.name or not self._state():
+            return []
         try:
-            why = await unfinished_copies(self._site, for_switch=True) if self._of == self._site.name else ""
+            why = await unfinished_copies(self._site, for_switch=True)
         except FAULTS as error:
             return [readiness.unchecked("adopt.buckets", str(error))]
         return [Problem("adopt.buckets", why, "Run `adopt`.", "blocker")] if why else []
