@@ -7,7 +7,8 @@ from functools import partial
 from unittest import mock
 
 import pytest
-from test_carried import CARRYING, offences
+from steps import holds
+from test_carried import CARRYING, Scene, offences
 
 from siteswitch.guard import Condition, GuardError, NotFound, OutcomeUnknown, Payload, Receipt, Unavailable
 from siteswitch.guard.write.admission import Admission
@@ -238,6 +239,24 @@ async def outlast_the_client(kind, is_watched, scene):
 @pytest.mark.parametrize("kind", WRITES)
 def test_a_write_whose_client_has_hung_up_replaces_no_later_one(kind, is_watched):
     assert offences(partial(outlast_the_client, kind, is_watched), replace(CARRYING, web_processes=2)) == []
+
+
+async def outlast_a_client_behind_a_proxy(world, *cast):
+    """Its process is frozen, and the proxy keeps the connection open after the client has gone."""
+    await asyncio.sleep(4)
+    await ask(scene := Scene(world, *cast), put)
+    world.loop.pause(world.process(WEB))
+    first = asyncio.create_task(ask(scene, partial(put, has_hung_up=bool)))
+    await asyncio.sleep(1)
+    second = await ask(scene, put, "east-web-1")
+    world.loop.resume(world.process(WEB))
+    await first
+    return (await ask(scene, lambda guard: guard.get("page", "a"))).version == second.version
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/proxy-hides-a-hang-up.md")
+def test_a_write_whose_hang_up_a_proxy_hides_replaces_no_later_one():
+    assert holds(outlast_a_client_behind_a_proxy, replace(CARRYING, web_processes=2))
 
 
 async def lose_the_site_as_an_abandoned_delete_is_numbered(held_at, without, scene):

@@ -4,7 +4,7 @@ import { badge, capital, count, duration, h, keyName, meter, notice, tally } fro
 
 const BUDGET_SECONDS = 60;
 const STALLED_SECONDS = 5;
-const PAUSE_STEPS = ["hold requests", "fence", "drain the rest", "open the new epoch"];
+const PAUSE_STEPS = ["stop the jobs", "hold requests", "fence", "drain the rest", "open the new epoch"];
 const LOSSES = ["lost", "maybe_lost", "dangling", "open", "conflict", "given_up"];
 const TONES = { done: "good", refused: "warn", aborted: "warn" };
 
@@ -61,6 +61,7 @@ export function figures(operation) {
   const rows = [
     paused != null && [dry_run ? "Expected write pause" : "Write pause",
       [`${duration(paused)} of ${duration(budget)} allowed`, meter(paused / budget, paused > budget / 2 ? "warn" : "good")]],
+    operation.held_seconds > 0 && ["Large writes held", duration(operation.held_seconds)],
     opened != null && ["Writes open after", duration(opened)],
     findings && [dry_run ? "Expected findings" : "Findings", findings],
     complete != null && ["Report", complete ? "complete" : "incomplete"],
