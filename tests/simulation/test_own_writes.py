@@ -97,7 +97,8 @@ async def read_after_a_switch(mark, world, clients, faults, operator):
 async def read_after_a_switch_that_a_frozen_process_missed(mark, world, clients, faults, operator):
     await asyncio.sleep(4)
     switching = asyncio.create_task(operator.order(Switch("west")))
-    world.loop.pause(world.process(OLD))
+    # Frozen any sooner, it would hold up the switch's roll call, and no longer take itself for the writer on waking.
+    world.events.tripwires["Inherit"] = lambda: world.loop.pause(world.process(OLD))
     await until(lambda: world.state().writer == "west")
     with faults.lagging("rows", 1), deaf(world):  # The read comes before the news.
         put = await first_put(clients)
