@@ -9,4 +9,4 @@ We infer the rest. Their parcels then share 10 Mbit/s with the stores' connectio
 
 **Fix.** None. A budget that gave way at 0.15 s should pass the drill, by making more puts bare, also at every brief delay on a wide link. We did not build it, since a failover can lose a bare put and a wait of half a second loses nothing.
 
-**Test.** The drill.
+**Test.** `test_no_queue_stands_on_a_link_that_is_offered_a_little_too_much`, in tests/journal/test_parcels.py, shows that queue with `Budget` alone, and is expected to fail.

@@ -133,3 +133,18 @@ def test_a_budget_keeps_a_thin_links_queue_short_and_opens_again_with_the_link()
     thin = [wait_s for tick, wait_s in sent.items() if 1500 <= tick < 3000]
     assert len(thin) > 50 and max(thin) < LATE_S / 2
     assert sent.keys() >= {*range(500), *range(3300, 4000)}
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/carried-pages-wait-on-a-full-link.md")
+def test_no_queue_stands_on_a_link_that_is_offered_a_little_too_much():
+    budget, in_flight, free_at, waits = Budget(), [], 0.0, []
+    for tick in range(3000):  # It is offered 220 KB/s, and the link carries 200.
+        now = tick / 100
+        budget.note_round_trip(0.08, now)
+        while in_flight and in_flight[0][0] <= now:
+            budget.end(in_flight.pop(0)[1], now)
+        if budget.has_room(now):
+            free_at = max(free_at, now) + 2_200 / 200_000
+            in_flight.append((free_at + 0.08, budget.send(2_200, now)))
+            waits.append(free_at + 0.08 - now)
+    assert sorted(waits)[len(waits) * 99 // 100] < 0.4

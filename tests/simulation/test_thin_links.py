@@ -5,9 +5,10 @@ import os
 import random
 from dataclasses import replace
 from functools import partial
+from unittest.mock import patch
 
 import pytest
-from steps import until
+from steps import PAGE, holds, until, write
 from test_carried import CARRYING, offences
 from test_transactions import is_whole_or_absent, miss_a_transaction_that_deletes
 
@@ -24,6 +25,7 @@ from siteswitch.scribe.followers import Follower
 from siteswitch_lab.simulation.clients import Change
 from siteswitch_lab.simulation.layout import ALL, Layout
 from siteswitch_lab.simulation.run import run_script
+from siteswitch_lab.simulation.stores.rows import MemoryRows
 
 SCRIBE, WITNESS = "east-scribe-0", "witness-keeper-0"
 THIN_BYTES_PER_S, INTENT_BYTES, FILE_BYTES = 200_000, 10_000, 200_000
@@ -171,3 +173,30 @@ def test_a_rejoin_waits_for_pages_that_are_slow_to_cross(part, is_large, seconds
 
     monkeypatch.setattr(part, "handle", slowly)
     assert run_script(rejoin_after_a_forced_failover, Layout()).offences == []
+
+
+async def replay_a_much_edited_page(world, clients, faults, operator):
+    stranded, largest = MemoryRows.stranded, [0]
+
+    async def note(rows, keys):
+        found = await stranded(rows, keys)
+        largest[0] = max(largest[0], sum(len(revision.data) for revision in found))
+        return found
+
+    await asyncio.sleep(3)
+    with faults.lagging("rows", 60):
+        for _ in range(20):
+            await write(clients, PAGE, padding=1 << 20)
+        await asyncio.sleep(1)
+        with faults.stopped("east"):
+            assert (await operator.order(Failover("west"))).counts == {"lost": 1}
+    await asyncio.sleep(3)
+    with patch.object(MemoryRows, "stranded", note):
+        assert (await operator.order(Rejoin("east"))).outcome == "done"
+    assert largest[0]
+    return largest[0] < 16 << 20
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a repair loads all of a key's stranded edits at once")
+def test_a_rejoin_reads_a_few_megabytes_of_one_keys_lost_edits_at_a_time():
+    assert holds(replay_a_much_edited_page, Layout())
