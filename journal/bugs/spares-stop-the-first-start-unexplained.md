@@ -6,6 +6,6 @@
 
 **Cause.** That much is meant: with no journal, nothing says which places have the seats. But the scribe drops the refusal, and `check` advised starting the keepers and the scribe, which were running.
 
-**Fix.** Where no keeper has an epoch and the file lists spares, `check` and `status` say to start without them. The simulated operator now waits for the first epoch, as the manual's steps assume. An order given in that state may still be refused with "has no seat".
+**Fix.** Where no keeper has an epoch and the file lists spares, `check` and `status` say to start without them. The simulated operator now waits for the first epoch, as the manual's steps assume. An order given in that state is refused for that reason.
 
 **Test.** `test_check_says_why_no_first_epoch_opens_while_the_file_lists_spares`, in tests/simulation/test_seats.py.

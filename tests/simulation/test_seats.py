@@ -609,7 +609,20 @@ def test_check_says_why_no_first_epoch_opens_while_the_file_lists_spares():
         await asyncio.sleep(10)
         problems, _ = await world.ask(name := "east-controller-0", world.services[name].check(), 10)
         assert not world.state()
+        await refused(operator, Switch("north"), "nothing says who has a seat")
         return any("list only two sites" in problem.fix for problem in problems)
+
+    SCRIPTS.append(script)
+    assert holds(latest_script, replace(BARE, round_trip_seconds=0.25))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/spares-stop-the-first-start-unexplained.md")
+def test_a_first_epoch_opens_though_the_file_lists_spares():
+    async def script(world, clients, faults, operator):
+        with faults.stopped("east"):
+            world.list_newcomers()
+        await asyncio.sleep(10)
+        return world.state()
 
     SCRIPTS.append(script)
     assert holds(latest_script, replace(BARE, round_trip_seconds=0.25))
