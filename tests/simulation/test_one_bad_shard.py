@@ -103,3 +103,24 @@ async def restore_a_shard(world, clients, faults, operator):
 
 def test_a_page_that_lists_no_key_of_a_restored_shard_is_not_checked_again():
     assert run_script(restore_a_shard, CELLS).offences == []
+
+
+async def delete_with_no_auditor(world, clients, faults, operator):
+    await write(clients, GOOD[0], links=())
+    await asyncio.sleep(2)
+    world.kill("east-auditor-0")
+    for _ in range(60):
+        await write(clients, GOOD[-1])
+        await write(clients, GOOD[-1], deleted=True)
+        await asyncio.sleep(0.2)
+    assert (await clients.read(GOOD[0], "east")).outcome == "found"
+    world.start("east-auditor-0")
+
+
+def test_the_writer_outlasts_more_deletes_than_readers_remember_with_no_auditor(monkeypatch):
+    monkeypatch.setattr(leases, "MAX_DELETES", 40)
+    monkeypatch.setattr(shards, "_STRAGGLING_VERSIONS", 20)
+    assert run_script(delete_with_no_auditor, replace(CELLS, slices=2)).offences == []
+    monkeypatch.setattr(shards.Watermarks, "_apply_deletes", lambda *_: asyncio.sleep(0))
+    with pytest.raises(AssertionError):
+        run_script(delete_with_no_auditor, CELLS)

@@ -10,8 +10,9 @@ from siteswitch.protocol.journal import LANES, Incarnation, Lane
 from siteswitch.protocol.leases import MAX_DELETES
 from siteswitch.protocol.messages.scribes import DISTRUST_AHEAD_S, Announce, Distrust, Marks, marks_every_s
 from siteswitch.protocol.versions import ORIGIN, Version, sequence_of
+from siteswitch.replication.follower import Follower
 from siteswitch.replication.trust import watch
-from siteswitch.runtime.tasks import together
+from siteswitch.runtime.tasks import first_to_end, together
 from siteswitch.scribe.term import Term
 from siteswitch.site import Site
 from siteswitch.stores.cell import Cell
@@ -19,6 +20,7 @@ from siteswitch.stores.sharded import cache_name
 
 _STRAGGLING_MS, _STRAGGLING_VERSIONS = 10_000, MAX_DELETES // 2
 """A shard straggles if it is silent for that long, or trails by so many."""
+_LOOK_S = 0.2
 
 
 def _without_stragglers(reports: list[tuple[dict[Lane, Version], int]]) -> Version:
@@ -107,6 +109,7 @@ class Watermarks:
         for name in term.state.sites:
             self._reports_of(name)
         self._standing_in: dict[int, asyncio.Task[None]] = {}
+        self._applying: dict[int, asyncio.Task[None]] = {}
         self._searching = asyncio.Lock()
 
     def _reports_of(self, name: str) -> dict[int, tuple[dict[Lane, Version], int]]:
@@ -168,7 +171,25 @@ class Watermarks:
                 self._standing_in[cell.index] = self._term.tasks.spawn(self._watch(cell))
 
     async def _watch(self, cell: Cell) -> None:
-        await watch.admit(self._site, cell)
+        record, safe = await watch.admit(self._site, cell), self._term.safe
+        trails = sequence_of(safe) - sequence_of(min(record.marks["tombstones"])) > _STRAGGLING_VERSIONS // 2
+        if trails and (cell.index not in self._applying or self._applying[cell.index].done()):
+            self._applying[cell.index] = self._term.tasks.spawn(self._apply_deletes(cell, safe))
         async with self._searching:  # Each search reads the journal, which must not crowd out the intents.
             record = await watch.verify_commits(self._site, cell)
         self.hear(Marks(self._site.name, {}, 0, {cell.index: {lane: min(record.marks[lane]) for lane in LANES}}))
+
+    async def _apply_deletes(self, cell: Cell, through: Version) -> None:
+        """Readers remember only so many deletes above this mark, and would then use the database for nothing."""
+        site = self._site
+
+        async def leave_to_auditors(*_: object) -> None:
+            """A full copy is no work for a scribe."""
+
+        async def await_mark() -> None:
+            while min((await cell.rows.marks())["tombstones"]) < through:
+                await asyncio.sleep(_LOOK_S)
+
+        slices = range(site.config.slices)
+        lanes = [Follower(site, site.feed, leave_to_auditors, "tombstones", cell.index, n) for n in slices]
+        await first_to_end([await_mark(), *(lane.run() for lane in lanes)])
