@@ -2,11 +2,13 @@
 
 import asyncio
 import copy
+from contextlib import ExitStack
 from dataclasses import replace
+from functools import partial
 
 import pytest
 from steps import FILE, PAGE, erase_as_an_earlier_release, until, write
-from test_carried import offences
+from test_carried import BARE, CARRYING, offences
 
 from siteswitch.protocol.operations import Failover, Reconcile, Rejoin
 from siteswitch_lab.simulation.clients import FILES
@@ -103,3 +105,31 @@ async def rejoin_and_erase_again(scene):
 
 def test_status_names_the_hold_until_the_rejoin_has_ended_it():
     assert offences(rejoin_and_erase_again, CARRIED) == []
+
+
+async def fill_the_keepers_before_the_repair(ending, scene):
+    world = scene.world
+    await write(scene.clients)
+    await asyncio.sleep(2)
+    scene.stall()
+    assert (await scene.put(**BARE)).bare
+    with ExitStack() as outage:
+        await asyncio.sleep(0.5)
+        outage.enter_context(scene.faults.stopped("east"))
+        scene.ending.close()
+        assert (await scene.operator.order(Failover("west", no_repair=True))).counts == {"lost": 1}
+        for disk in world.disks.values():
+            disk.bytes_left = 0
+            scene.ending.callback(setattr, disk, "bytes_left", 1 << 40)
+        await asyncio.sleep(3)
+        assert (await scene.put(PAGE, "west")).outcome == "refused"
+        if isinstance(ending, Rejoin):
+            outage.close()
+            await asyncio.sleep(3)
+        assert (await scene.operator.order(ending)).outcome == "done"
+        assert not world.state().retained_at
+
+
+@pytest.mark.parametrize("ending", [Rejoin("east"), Reconcile(give_up_on="east")], ids=["rejoin", "give-up"])
+def test_a_repair_ends_the_hold_though_that_has_filled_the_keepers(ending):
+    assert offences(partial(fill_the_keepers_before_the_repair, ending), replace(CARRYING, relays=1)) == []

@@ -403,3 +403,22 @@ async def resend_puts_that_the_standby_lacks(scene):
 
 def test_a_resend_is_bare_for_as_long_as_a_failover_may_lose_it_and_a_delete_never_is():
     assert offences(resend_puts_that_the_standby_lacks) == []
+
+
+async def resend_a_body_that_neither_site_has(scene):
+    """The standby's watermark has passed the put, since it has a finding."""
+    scene.faults.loses_data = True
+    lag(scene, "blobs")
+    put = await scene.put(idempotent=True, **LARGE)
+    await asyncio.sleep(1)
+    async with scene.failed_over():
+        scene.world.storage.sites["east"].bodies["blobs"].lose([(FILE, put.version)])
+    await asyncio.sleep(3)
+    await scene.operator.order(Rejoin("east"))
+    await asyncio.sleep(5)
+    resend = await scene.resend(put)
+    assert (resend.outcome, resend.bare) == ("acknowledged", True)
+
+
+def test_a_resend_that_puts_its_body_back_is_bare():
+    assert offences(resend_a_body_that_neither_site_has) == []

@@ -65,7 +65,8 @@ class _HungUp(Exception):
 
 
 class Admission:
-    def __init__(self, site: Site, lease: Lease) -> None:
+    def __init__(self, site: Site, lease: Lease, *, repairs: bool = False) -> None:
+        self._repairs = repairs
         self._site, self._lease, self._holder = site, lease, lease.holder
         self._name, self._attempts = secrets.token_hex(8), itertools.count()
         self._scribes = list(site.config.places[site.name].scribes)
@@ -280,7 +281,9 @@ class Admission:
             for scribe in self._candidates():
                 attempt = f"{self._name} {next(self._attempts)}" if decisive else ""
                 try:
-                    reply = await self._ask(scribe, call(intents, attempt))
+                    asked = call(intents, attempt)
+                    asked.repairs = self._repairs
+                    reply = await self._ask(scribe, asked)
                     answer, self._newest_put = reply.answer, max(self._newest_put, reply.newest_put)
                 except Unreachable as error:
                     answer = "not_me" if isinstance(error, NotDelivered) else "unknown"

@@ -144,14 +144,19 @@ async def _may_be_given_up(site: Site, key: Key, head: Version) -> bool:
 
 
 async def may_be_lost(site: Site, state: State | None, put: Write, version: Version) -> bool:
-    """A failover may lose the try that committed under this version, unless the standby or the journal has it."""
+    """A failover may lose the try that committed under this version, unless the standby or the journal has it.
+
+    Neither is believed of a write that has ever had a finding. A watermark passes it, and its parcel may be gone.
+    """
     if not state or state.alone:
         return True
     standby, body = state.sites[site.peer_name], put.revision.body
     mark = min(standby.marks.get("rows", 0), standby.marks.get(body.store if body else "rows", 0))
-    if standby.standing == "member" and not standby.has_stale_marks and mark >= version:
-        return False
-    with suppress(Unreachable, TimeoutError):
+    with suppress(StoreError, Unreachable, TimeoutError):
+        if any(line.version == version for line in await site.stores.findings_of([put.revision.key])):
+            return True
+        if standby.standing == "member" and not standby.has_stale_marks and mark >= version:
+            return False
         async with asyncio.timeout(_JOURNAL_S):
             async for batch in site.journal.follow(Ledger(version - 1)):
                 if first := next((one for one in batch.committed if one.version == version), None):

@@ -85,12 +85,13 @@ class _Course:
 
 
 class Writer:
-    def __init__(self, site: Site, lease: Lease, *, for_clients: bool = False) -> None:
+    def __init__(self, site: Site, lease: Lease, *, for_clients: bool = False, repairs: bool = False) -> None:
         """A repair's puts are neither forwarded nor refused for being bare. Their data stays where it came from."""
         self._for_clients = for_clients
         self.uploads, self._exposure = Uploads(site, lease.holder), Exposure(site, lease.holder)
         self._site, self._stores, self.lease, self._holder = site, site.stores, lease, lease.holder
-        self.admission, self.packer, self._checks = Admission(site, lease), Packer(site), Checks(site, lease)
+        self.admission = Admission(site, lease, repairs=repairs)
+        self.packer, self._checks = Packer(site), Checks(site, lease)
         self._in_flight = 0
         self._waves = Waves(site, lease, self.admission, self.packer, self._checks, self._evict)
         commits = (partial(self._checks.commit, cell.index, patient=True) for cell in site.stores.cells)

@@ -64,7 +64,7 @@ def repair_writer(site: Site) -> Iterator[Writer]:
     """Repairs are ordinary writes, through the guard's own write path."""
     scoped = replace(site, tasks=Tasks())
     try:
-        yield Writer(scoped, Lease(scoped, ""))
+        yield Writer(scoped, Lease(scoped, ""), repairs=True)
     finally:
         scoped.tasks.cancel()
 
