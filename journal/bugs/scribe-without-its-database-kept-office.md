@@ -10,4 +10,4 @@
 
 **Cost.** With adopted tables, each scribe runs one empty statement every 2 s, and a guard that is asked for `/writable` makes one more call a second.
 
-**Test.** `test_one_that_cannot_reach_its_database_gives_way_only_to_a_spare_that_can`, in tests/simulation/test_replacing_scribes.py.
+**Test.** `test_one_that_cannot_reach_its_database_gives_way_only_to_a_spare_that_can` and the test after it, in tests/simulation/test_replacing_scribes.py.

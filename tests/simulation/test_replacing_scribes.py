@@ -6,6 +6,7 @@ from itertools import pairwise
 
 import pytest
 
+from siteswitch.protocol.messages.scribes import NoteTables
 from siteswitch.protocol.operations import Failover
 from siteswitch.scribe import office
 from siteswitch.stores.base import StoreError
@@ -136,3 +137,27 @@ async def lose_the_database(cut_off, in_office, world, clients, faults, operator
 )
 def test_one_that_cannot_reach_its_database_gives_way_only_to_a_spare_that_can(cut_off, in_office):
     assert run_script(partial(lose_the_database, cut_off, in_office), SPARE).offences == []
+
+
+async def lose_the_tables_with_no_spare(world, clients, faults, operator):
+    async def refuse(label):
+        if label.startswith("rows.") and world.loop.current.name == "east-scribe-0":
+            raise StoreError("no route to it")
+
+    async def seen():
+        status = await world.ask("east-controller-0", world.services["east-controller-0"].status(), 5)
+        return status.writes, bool(await world.ask("east-web-0", world.services["east-web-0"].problems("write"), 10))
+
+    await asyncio.sleep(3)
+    await world.ask("east-scribe-0", world.services["east-scribe-0"].handle(NoteTables("east", generation=1)), 5)
+    await asyncio.sleep(8)
+    world.storage.weather.hold = refuse
+    await asyncio.sleep(6)
+    assert await seen() == ("down", True)
+    world.storage.weather.hold = None
+    await asyncio.sleep(3)
+    assert await seen() == ("up", False)
+
+
+def test_status_and_the_guards_say_that_a_scribe_without_its_adopted_tables_takes_no_writes():
+    assert run_script(lose_the_tables_with_no_spare, Layout()).offences == []

@@ -170,7 +170,7 @@ class Health:
                 await self._writer.admission.expect()
             except GuardError as error:
                 raise Unreachable(str(error)) from error
-            if (state := self._holder.state) and self._site.config.adopt.tables:
+            if (state := self._holder.state) and state.adoptions.generation:
                 for trouble in await self._site.network.call(state.scribe, Troubles(), LIMIT_S):
                     if trouble.stops_writes:
                         raise Unreachable(trouble.why)

@@ -39,8 +39,7 @@ class Reach:
 
     async def _keep_trying(self, shard: int) -> None:
         name, rows = shard_name(shard), self._site.stores.rows
-        idle_s = _FOR_TABLES_S if self._site.config.adopt.tables and not shard else _IDLE_S
-        await asyncio.sleep(idle_s * (shard + 1) / len(rows))
+        await asyncio.sleep(_IDLE_S * (shard + 1) / len(rows))
         while True:
             began = clock.now()
             try:
@@ -51,11 +50,21 @@ class Reach:
             else:
                 self._failures.pop(name, None)
                 self._reached_at[name] = began
+            idle_s = _FOR_TABLES_S if not shard and self._has_tables else _IDLE_S
             await asyncio.sleep(_AGAIN_S if name in self._failures or name in self._theirs else idle_s)
 
     @property
     def unreachable(self) -> list[str]:
         return [name for name, failures in self._failures.items() if failures >= _FAILURES]
+
+    @property
+    def _has_tables(self) -> bool:
+        """A node's own file need not list them."""
+        return bool((state := self._site.journal.state_if_known()) and state.adoptions.generation)
+
+    @property
+    def lacks_tables(self) -> bool:
+        return self._has_tables and shard_name(0) in self.unreachable
 
     def hear(self, unreachable: Collection[str]) -> None:
         """What the scribe in office says of itself."""
