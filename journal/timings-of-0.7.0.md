@@ -138,3 +138,64 @@ Only the opening and the reading are clearly quicker than in 0.6.1.
 
 **The pause is longer than the 0.27 s of `ed8fcb29`'s quiet runs, and a write between switches is slower than in 0.6.1,** even in the quieter round. There the six pauses were 0.37, 0.44, 0.41, 0.27, 0.25 and 0.29 s.
 A stall of the host during the first three would explain that, and so would a change that made the code slower. We have the host's waiting only for the whole round, so these runs cannot tell which.
+
+## The runs behind the manual's figures
+
+Each cell lists every run, in order, and misses are in bold. The rounds at `fee71bfa` waited 327 and 36 CPU-seconds for the shared host, those at `d0a7b58a` 1,287, 39 and 37, and those at `ed8fcb29` 334, 46 and 10. A third round at `fee71bfa` was cut off by a time limit.
+
+| At 2,000 writes a second, 80 ms apart | Target | Runs |
+| --- | --- | --- |
+| `python journal/write-cost/attempts.py 2000 none`, at `4214a9c0` | | |
+| A page put's p50, ms | 110 | **148**, **136**, **133** |
+| Its p99, ms | 200 | 200, 183, 177 |
+| CPU of all nodes for a write, ms | 5 | **11.1**, **11.5**, **11.0** |
+| `siteswitch bench pause --switches 6 --pages 10000 --no-patroni`, at `fee71bfa` | | |
+| A switch's median pause, s | 0.2 | **0.37**, **0.33** |
+| The worst of six, s | 0.3 | **0.42**, **0.44** |
+| The slowest write, s | | 1.00, 0.91 |
+| A write's p50 between switches, ms | | 213, 168 |
+| Writes unserved, of 115,000 and 104,000 | 0 | 0, 0 |
+| `siteswitch bench pause --load peak --troubled --switches 10 --pages 5000 --no-patroni`, at `d0a7b58a`, with real sizes at 600 a second | | |
+| The worst pause, s | 0.5 | **1.57**, 0.39, **0.57** |
+| The longest switch, s | 10 | **16.3**, 6.8, 8.6 |
+| Writes unserved, of 85,000, 51,000 and 51,000 | 0 | **5,330**, 0, 0 |
+| `siteswitch bench emergency`, at `fee71bfa` | | |
+| Until writes open, s | 0.8 | 0.79, 0.79 |
+| Until the complete report of about 57,300 keys, s | | 2.70, 2.27 |
+| The same, with reading it to its end, s | 2.5 | **3.90**, **3.39** |
+| Their rejoin and repair, s | 8 | **12.8**, **11.4** |
+| `siteswitch bench armed`, at `ed8fcb29` | | |
+| From a power cut until writes of every kind, with no operator, s | 5 | 4.26, 4.10, 3.97 |
+
+A busy host can make these figures several times worse. On one that kept 693 CPU-seconds from the machine, a pause took 6.3 s and 6% of the writes failed.
+
+| At `404f1cb5` | Target | Runs |
+| --- | --- | --- |
+| An idle lab's cores: `python journal/write-cost/attempts.py 0 none` | 0.6 | 0.59, **0.65**, **0.72** |
+| The most writes a second seen with a p99 under 300 ms, by the same script | 4,000 | **2,000** |
+| Carried by the journal alone, of 6,000 puts of 10 KB a second: `python journal/sending-parcels/at_rate.py 1000 6000:heavy` | All | **95%**, **88%** |
+| The scribe's cores meanwhile | 0.5 | **0.54**, 0.50 |
+
+The runs above 2,000 writes a second and those of the journal alone had a starved host, so they show no upper limit.
+
+| Through the SQL gateway | Target | Runs |
+| --- | --- | --- |
+| `siteswitch bench gateway --files 0 --seconds 3`, one process, at `7eae2b5b` | | |
+| Prepared one-row reads a second, from 8 clients | 10,000 | **7,597**, **7,575**, **7,588** |
+| A lone read beside about 190 commits a second, ms | No round trip | 0.99, 0.89, 0.93 |
+| A lone one-row commit, ms | One round trip | 102, 104, 102 |
+| `siteswitch bench commits --seconds 4 --rate 2000`, on one database † | | |
+| Commits a second, before any move | 2,000 | **603**, **625**, **637** |
+| Their p99, ms | | 3,332, 2,195, 2,861 |
+| A switch's gap, s | 0.3 | **1.06**, **1.26**, **1.32** |
+| From the writer's death to the failover's first commit, s | | 1.33, 1.25, 1.15 |
+| `python journal/gateway/pages.py`, median ms beside about 200 commits a second † | | |
+| A public page of Wagtail (17 to 20 on plain PostgreSQL) | 1.5 times | **33**, **35**, **34** |
+| A publish (125 to 141) | | 405, 423, 401 |
+| Synapse's last ten messages (14 to 15) | 1.5 times | **28**, **32**, **30** |
+| Sending a message (52 to 60) | | 2,215, 2,219, 2,289 |
+
+† At `e0c9c319` with [two later changes to the commit](real-applications.md), and before a change to how a switch moves sequences.
+
+Each writing transaction takes a round trip, and Synapse runs many in turn for one message.
+A new site fills at 1,001 Mbit/s, as counted on a link of 1,000, against a target of 800 (`python journal/new-site/rate.py DIR 2500`, one run).

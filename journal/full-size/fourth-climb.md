@@ -63,3 +63,23 @@ An independent check found no omission in it, and two weaknesses. A cell counts 
 - We planned 750 core-hours, with nothing for an accident. We also waited for the loading's end without watching its count of machines, which had dropped by one.
 - We took a cursor for a pure gain, and tested it against deaths. We did not test it against a store that fails for a minute, which the old listing had been built to bear.
 - We expected the repair to be the danger of a bare run. It was the reads, which forty thin cells had made at a hundredth of the rate.
+
+## Beside the third climb
+
+Hosts took over 30% of the time of 37 machines in the third climb and 47 in this one, here called *starved*.
+
+| Step | Target | Defaults, at `7cd3e082` | `carry_bytes = 0`, at `1ed5f06b` | Cause of a miss |
+| --- | --- | --- | --- | --- |
+| Verdict | Pass | Pass | **Fail** | The rejoin had to be repeated. Eleven rules passed, and the last reads went unjudged. |
+| Reads a second | 400,000 | 397,038 | 393,275 | Starved cells shed reads. |
+| Read p99 | 100 ms | 558 ms | 1,579 ms | The same. |
+| Page put p99 | 250 ms | 2,437 ms | 1,844 ms | Five starved cells. The second run's median cell had 720 ms. |
+| Failover: puts open | 1.5 s | 2.0 s | 5.3 s | Applying the tombstones. |
+| Its report | 4 s | 16 s, for 971 keys | 36 s, for 54,228 | The slowest cell doubled it. |
+| The survivor's reads a second | 400,000 | 398,898 | 340,854, later **276,939** | [Cache nodes were emptied](../reads-after-a-large-loss.md), probably after timeouts, so held pages needed checking again. |
+| Rejoin and repair | 60 s | 82 s | **378 s,** then 37 more | Catching up; overloaded databases. |
+| Comparing the stores | 5 minutes | 22 minutes | **Unfinished** at 19 | A restarted listing; cells that halted after faults. |
+| Worst pause of a switch | 0.5 s | 2.3 s | 5.2 s | The slowest cell. |
+| Writes failed; reads served meanwhile | 0; 99.99% | 351; 97.5% | 757; 95.6% | Starved cells. |
+| Losing 1% of the machines | During a switch | Between switches | Not reached | Mistimed; out of time. |
+| The other cells' reads served then | 99.9% | 98.1% | | Starved cells. One cell that was hit took **no write for 111 s.** |
