@@ -7,7 +7,7 @@ That list had to equal every way in which PostgreSQL reaches a function, and it 
 | --- | --- |
 | Add the eight cases. | Each earlier round did that. |
 | Confine every statement. | A confined read took 57 ms, against about 9 ms for all of a commit's SQL. It also closes neither the temporary type nor the stranger's schema. |
-| Separate roles, so that PostgreSQL refuses whatever crosses the line. | The strongest, and the next step if one more hole is found. It needs a login for each owner, and placing would have to leave the transaction that moves the heads. Not built. |
+| Separate roles, so that PostgreSQL refuses whatever crosses the line. | The strongest, and [now due](#separating-the-roles). It needs a login for each owner, and placing would have to leave the transaction that moves the heads. Not built. |
 | **List what is safe, and confine the rest.** | Chosen. A node, function or kind of relation that nobody thought of is now slow, and not a hole. |
 
 A statement runs unconfined only on three proofs, which confining.sql states: the table is plain, its name means that table, and the text names nothing else of the application's.
@@ -24,7 +24,7 @@ A column that had lost the name `to_json` became a call of that function. And co
 ## One check at the end
 
 keeping.sql looks at what a definition has left in the catalog, and not at what it said. It counts only rows that the transaction wrote, or a table that 0.7.0 let go wrong in two ways could not be put right in two steps.
-An owner's `pg_restore --clean` may still drop the triggers. Anyone can pass for it, but cannot make them again, so the table takes no commit and `check` names it.
+The first form let an owner's `pg_restore --clean` drop the triggers. An independent check took that name, dropped one, and wrote past the guard, so now only a role with the harness's rights may.
 
 ## What it costs
 
@@ -39,3 +39,28 @@ The server's CPU time for each call, in ms, on PostgreSQL 18 with 20 adopted tab
 | `CREATE TEMP TABLE` | 8.6, 8.7 | 6.2, 7.6 |
 
 The read's check does the same work as before, so that difference is noise.
+
+## Separating the roles
+
+An independent check of this design found [one more hole](bugs/range-function-ran-as-the-harness.md) within the hour. A list of what is safe fails less often than a list of what is not, but it still fails open when it is wrong.
+So PostgreSQL itself should enforce the line. None of the following is built.
+
+**The rule.** Calls go only from the weaker role to the stronger. No statement that runs with the harness's rights names a relation or a type of the application's.
+
+| Role | Has | Does |
+| --- | --- | --- |
+| The harness's | Its three schemas. It is no superuser once the event triggers exist, and no member of any owner. | Keeps heads, revisions and `pending`. Its SECURITY DEFINER functions take and return text, `jsonb` and numbers, and have no `EXECUTE`. |
+| A deputy for each owner, which can log in | That owner's rights, and `SET` on `session_replication_role`. | Reads and places that owner's rows, sets its sequences and makes its triggers, on connections of the auditors and `adopt`. |
+| The application's | What it has today. | Runs `capture`, and the reads at a commit, and hands the values up with the guard's proof. |
+
+**What moves.**
+
+- `capture` loses SECURITY DEFINER, and passes the rows' names to a function that only inserts into `pending`. A writer that may not read a whole row needs a reader that belongs to the table's owner, made by `adopt` and checked by keeping.sql as the triggers are.
+- Placing leaves the transaction that moves the heads. That one lists the rows in `unplaced`, so the site shows a gap until the deputy has stored them and called back. A transaction with several owners' rows needs their deputies to commit together, or a gap that lasts until the last has. This is the hard part, and needs a model.
+- The event triggers keep only their reads of the catalog. `follow_columns`, `expect_same_values` and the yielding of keys become functions of the owner's, which the triggers call with the caller's rights.
+- The deputy's connections are not shared between owners, and are discarded after any code has run. The owner's code can set the replica's role there, which skips only its own tables' foreign keys, since siteswitch's triggers fire always.
+- plain.sql, codeless.sql, `code_lock`, `name_lock` and `run_as` go.
+
+**The upgrade step.** After `upgrade --finish`, a superuser runs the statements that `check` prints: make each deputy, and then revoke the owners from the harness's role. Until then both ways must work, chosen by whether the table's owner has a deputy.
+
+**The test.** Run all of tests/adoption with a harness that has no right on anything of the application's. Fail any SECURITY DEFINER function that can reach an `EXECUTE`. Keep test_planted_code.py as it is.

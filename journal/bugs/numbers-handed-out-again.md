@@ -8,6 +8,6 @@
 
 **Fix.** In each new life, and while it is made whole, a database passes 33 draws for each connection that it allows, beyond the highest number that anyone knows. A sequence is put right after `TRUNCATE`, at the end of a definition, and before an insert whose default uses it.
 
-**Cost.** Each restart skips 66 times `max_connections` numbers, but no more than a sixteenth of those that are left. The margin does not cover a transaction that draws more than that and has not committed when its database is lost. Sending every draw through the journal would, at a round trip between the sites for each. Nothing runs between a `setval` backwards and a bare `nextval` either.
+**Cost.** Each restart skips 66 times `max_connections` numbers, but no more than a sixteenth of those that are left. The margin does not cover a transaction that draws more than that and has not committed when its database is lost. Sending every draw through the journal would, at a round trip between the sites for each. Nothing runs before a `setval` backwards, or between it and a bare `nextval`, so that transaction can still repeat numbers.
 
 **Test.** `test_a_database_that_has_forgotten_its_last_draws_goes_on_above_them` and the one before it, in tests/stores/test_numbers_and_versions.py, and `test_a_restored_writer_hands_out_no_number_again`, in tests/adoption/test_like_postgres.py.

@@ -67,6 +67,11 @@ async def test_what_cannot_be_kept_is_refused_by_name(shop):
     )
 
 
+async def test_an_owner_cannot_pass_for_a_restore(shop):
+    with pytest.raises(asyncpg.InsufficientPrivilegeError, match="drop the trigger"):
+        await shop.run("DROP TRIGGER siteswitch_insert ON t", application_name="pg_restore")
+
+
 async def test_a_snapshot_from_before_an_adoption_cannot_disable_its_triggers(shop):
     await shop.run("CREATE TABLE late (id int PRIMARY KEY)")
     owner = await shop.connect()

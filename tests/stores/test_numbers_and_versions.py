@@ -47,6 +47,22 @@ async def test_a_sequence_that_is_set_back_repeats_no_number_within_that_transac
     assert await owner.fetchval(use) > last
 
 
+async def test_a_restart_repeats_none_of_its_own_transaction_s_numbers(counting):
+    owner = await counting.connect()
+    insert = "INSERT INTO t SELECT FROM generate_series(1, 50) RETURNING id, ticket"
+    for restart in (
+        "TRUNCATE t RESTART IDENTITY; ALTER SEQUENCE tickets RESTART",
+        "ALTER SEQUENCE t_id_seq RESTART INCREMENT BY 1; ALTER SEQUENCE tickets RESTART CACHE 20",
+        "ALTER SEQUENCE t_id_seq OWNED BY NONE; ALTER SEQUENCE t_id_seq RESTART",
+    ):
+        await owner.execute("BEGIN")
+        last = (await owner.fetch(insert))[-1]
+        await owner.execute(restart)
+        first = (await owner.fetch(insert))[0]
+        assert (first["id"] > last["id"], first["ticket"] > last["ticket"]) == (True, True), restart
+        await owner.execute("ROLLBACK")
+
+
 @pytest.mark.parametrize("count", [100, pytest.param(100_000, marks=STILL_OPEN)])
 async def test_a_database_that_has_forgotten_its_last_draws_goes_on_above_them(counting, count):
     server, database = counting.server, counting.tables.database

@@ -228,6 +228,23 @@ async def test_an_old_snapshot_leads_the_trigger_to_no_code(open_shop, meanwhile
     assert as_harness(shop) == []
 
 
+@pytest.mark.parametrize(
+    "index", ["t USING gist (span(id, id + 1))", "t (id) WHERE during @> 500"], ids=["an expression", "a predicate"]
+)
+async def test_no_index_leads_the_harness_to_a_range_type_s_function(open_shop, index):
+    shop, has_column = await open_shop(), "during" in index
+    await shop.run(
+        f"""{planted("distance", "range", "int, int", "float8", "$1 - $2")}
+            CREATE TYPE span AS RANGE (SUBTYPE = int, SUBTYPE_DIFF = distance);
+            CREATE TABLE t (id int PRIMARY KEY {", during span" * has_column}); CREATE INDEX ON {index};
+            INSERT INTO t SELECT n {", span(n, n + 9)" * has_column} FROM generate_series(1, 999) n; ANALYZE t"""
+    )
+    await shop.adopt("t")
+    assert await shop.arrive("t", {"id": "5000"}) == []
+    assert [rows async for rows, _, _ in shop.tables.compared("table:t", at_once)]
+    assert shop.runs() == {("range", "shop")}
+
+
 async def test_code_that_renames_its_table_leads_the_harness_to_no_other(open_shop):
     shop = await open_shop()
     renames = "ALTER TABLE public.t RENAME TO aside; ALTER TABLE public.parts RENAME TO t;"

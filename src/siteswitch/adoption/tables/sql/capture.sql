@@ -91,7 +91,7 @@ BEGIN
             PERFORM watch();
         END IF;
         IF TG_OP = 'TRUNCATE' THEN
-            PERFORM note_truncated(TG_RELID, TG_ARGV[0]), mend_before_use(TG_ARGV[0]);
+            PERFORM note_truncated(TG_RELID, TG_ARGV[0]), mend_restarted(ARRAY[TG_RELID]);
             RETURN NULL;
         END IF;
         naming := (key_sql(TG_RELID)).naming;

@@ -55,7 +55,12 @@ DECLARE
     refused text;
     hint text;
 BEGIN
+    -- The harness itself puts sequences right, and lets go of tables, in whatever state it finds them.
+    IF current_setting('application_name') = 'siteswitch' AND has_harness_rights() THEN
+        RETURN;
+    END IF;
     PERFORM expect_no_unseen_adoption(reached) WHERE reads_a_snapshot();
+    PERFORM keep_disowned(defined);
     WITH kept AS MATERIALIZED (SELECT kind, relation FROM adopted WHERE enforced AND relation::oid = ANY (reached))
     SELECT deed, way_out INTO refused, hint FROM (
         SELECT 1, format('make %s a partition or a child of %s: changes to the adopted table would not all be copied',
@@ -78,17 +83,13 @@ BEGIN
         WHERE age(t.xmin) <= 0 AND (tgfoid = 'capture'::regproc OR is_own_name(tgname)) AND NOT is_as_adopted(t, kind)
           AND NOT has_harness_rights()
     ) refusals (turn, deed, way_out) ORDER BY turn LIMIT 1;
-    -- The harness itself puts sequences right, and lets go of tables, in whatever state it finds them.
-    IF current_setting('application_name') = 'siteswitch' AND has_harness_rights() THEN
-        RETURN;
-    ELSIF refused IS NOT NULL THEN
+    IF FOUND THEN
         RAISE insufficient_privilege USING MESSAGE = 'siteswitch refuses to ' || refused, HINT = hint;
     END IF;
     PERFORM mend_restarted(reached);
 END $$;
 
--- An owner's restore drops these triggers just before their table. Anyone can pass for one, but cannot make them again:
--- the table takes no commit, and is named by `check`, until `adopt` has compared it.
+-- An owner's restore is refused this too, since anyone can pass for one. It can still drop the table.
 CREATE FUNCTION expect_triggers_kept() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     gone record;
@@ -98,7 +99,7 @@ BEGIN
         JOIN pg_namespace n ON nspname = address_names[1] JOIN pg_class c ON (relname, relnamespace) = (address_names[2], n.oid)
         WHERE object_type = 'trigger' AND is_own_name(address_names[3])
     LOOP
-        CONTINUE WHEN has_harness_rights() OR current_setting('application_name') = 'pg_restore' OR is_running_a_dump();
+        CONTINUE WHEN has_harness_rights();
         PERFORM expect_no_unseen_adoption(ARRAY[gone.oid]) WHERE reads_a_snapshot();
         IF EXISTS (SELECT FROM adopted WHERE relation = gone.oid AND enforced) THEN
             RAISE insufficient_privilege USING

@@ -49,3 +49,14 @@ BEGIN
     INSERT INTO loose SELECT *, own_parity FROM unnest(kept, names);
     PERFORM tend_loose(own_parity);
 END $$;
+
+-- One that an adopted column has let go of stays kept for as long as an adopted table's default draws on it.
+CREATE FUNCTION keep_disowned(defined oid[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    INSERT INTO loose SELECT seqrelid, substr(kind_by_name(seqrelid), 7), min(parity)
+    FROM pg_sequence JOIN pg_depend ON (refclassid, refobjid, classid) = ('pg_class'::regclass, seqrelid, 'pg_attrdef'::regclass)
+    JOIN pg_attrdef d ON d.oid = objid JOIN adopted ON relation = adrelid AND enforced
+    WHERE seqrelid = ANY (defined) AND (seqincrement = 2 OR highest_drawn(seqrelid) IS NOT NULL)
+      AND NOT EXISTS (SELECT FROM sequences q JOIN adopted a USING (relation) WHERE q.sequence = seqrelid AND a.enforced OFFSET 0)
+    GROUP BY seqrelid ON CONFLICT (sequence) DO NOTHING;
+END $$;

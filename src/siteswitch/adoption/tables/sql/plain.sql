@@ -1,14 +1,15 @@
 -- What is proved to reach none of the application's code. Each test lists what is safe, and takes all else for code: so
 -- does a catalog row that it cannot find. confining.sql runs only what passes with the harness's rights.
 
--- A constant function in C or of PostgreSQL's own, which no argument can lead to another object. Only a superuser can make
--- one in C, but its owner could replace it.
+-- A constant function of PostgreSQL's own, or an extension's in C, which no argument can lead to another object. Its owner
+-- could replace it, and PostgreSQL makes a superuser's functions in C for anyone's range type.
 CREATE FUNCTION is_plain_function(function oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN EXISTS (
         SELECT FROM pg_proc p WHERE p.oid = function AND provolatile = 'i'
           AND (p.oid < 16384 OR (SELECT lanname IN ('c', 'internal') FROM pg_language l WHERE l.oid = prolang)
-                                AND (SELECT rolsuper FROM pg_roles r WHERE r.oid = proowner))
+                                AND (SELECT rolsuper FROM pg_roles r WHERE r.oid = proowner)
+                                AND EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (p.tableoid, p.oid, 'e')))
           AND NOT EXISTS (
               SELECT FROM unnest(proargtypes) argument, LATERAL (SELECT * FROM pg_type y WHERE y.oid = argument OFFSET 0) y
               WHERE typname IN ('oid', 'regclass', 'regproc', 'regprocedure', 'regtype')
@@ -48,11 +49,14 @@ BEGIN
                  CAST(field[2] AS oid) id
             WHERE CASE WHEN field[1] LIKE '%funcid' THEN NOT is_plain_function(id)
                        WHEN field[1] = 'opno' THEN NOT is_plain_operator(id)
-                       WHEN id >= 16384 THEN has_cast_with_code(id) OR field[1] IN ('consttype', 'resulttype') AND EXISTS (
-                           -- Such a value is read from text, by any cast from that, and with the checks of any domain in it.
-                           SELECT FROM types_in(id) part
-                           WHERE (SELECT typtype IN ('b', 'e') FROM pg_type WHERE oid = part) IS NOT TRUE OR EXISTS (
-                               SELECT FROM pg_cast WHERE casttarget = part AND castfunc <> 0 AND NOT is_plain_function(castfunc))) END));
+                       WHEN id >= 16384 THEN has_cast_with_code(id) OR EXISTS (
+                           -- An index and the planner call a range type's functions. A constant or a result is read from text,
+                           -- by any cast from that, and with the checks of any domain in it.
+                           SELECT FROM types_in(id) part, LATERAL (SELECT field[1] IN ('consttype', 'resulttype')) r (is_read)
+                           WHERE part >= 16384 AND (
+                               (SELECT typtype IN ('b', 'e') OR typtype IN ('c', 'd') AND NOT is_read FROM pg_type WHERE oid = part) IS NOT TRUE
+                               OR is_read AND EXISTS (SELECT FROM pg_cast WHERE casttarget = part AND castfunc <> 0
+                                                      AND NOT is_plain_function(castfunc)))) END));
 END $$;
 
 -- Whether a value of this type can be stored with no code. A table's row type can change under no lock that says so.

@@ -253,8 +253,7 @@ BEGIN
 EXCEPTION WHEN insufficient_privilege THEN  -- `check` names the grant. The shard's other keys need not wait for it.
 END $$;
 
--- For a table that is about to get a row, or has just been truncated. By the commit, a sequence that was just set back
--- would have repeated its numbers.
+-- For a table that is about to get a row. By the commit, a sequence that was just set back would have repeated its numbers.
 CREATE FUNCTION mend_before_use(of_kind text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM mend_sequences(a, '{}') FROM adopted a WHERE kind = of_kind AND enforced;
@@ -264,12 +263,28 @@ BEGIN
     END IF;
 END $$;
 
--- The same, at the end of a definition that may have restarted these sequences, or those of these tables.
-CREATE FUNCTION mend_restarted(defined oid[]) RETURNS void LANGUAGE plpgsql AS $$
+-- The number that this session last drew from it, which no restart changes. Null if there is none.
+CREATE FUNCTION own_last_draw(sequence regclass) RETURNS bigint LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM mend_sequence(sequence, parity, false) FROM (
-        SELECT sequence, parity FROM adopted a, LATERAL (SELECT * FROM sequences WHERE relation = a.relation OFFSET 0) q
-        WHERE enforced AND a.relation::oid = ANY (defined)
-        UNION ALL SELECT sequence, parity FROM loose_sequences WHERE sequence::oid = ANY (defined) OFFSET 0) kept
-    WHERE (SELECT age(xmin) <= 0 FROM pg_class WHERE oid = sequence);
+    RETURN currval(sequence);
+EXCEPTION WHEN object_not_in_prerequisite_state THEN
+    RETURN NULL;
+END $$;
+
+-- After a command that may have restarted these sequences, or those of these tables. It holds their locks, so any other
+-- transaction that drew from them has ended.
+CREATE FUNCTION mend_restarted(defined oid[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    s record;
+BEGIN
+    FOR s IN
+        SELECT * FROM (
+            SELECT sequence, parity FROM adopted a, LATERAL (SELECT * FROM sequences WHERE relation = a.relation OFFSET 0) q
+            WHERE enforced AND a.relation::oid = ANY (defined)
+            UNION ALL SELECT sequence, parity FROM loose_sequences WHERE sequence::oid = ANY (defined) OFFSET 0) kept
+        WHERE (SELECT age(xmin) <= 0 FROM pg_class WHERE oid = sequence)
+    LOOP
+        PERFORM note_drawn(s.sequence, own_last_draw(s.sequence));
+        PERFORM mend_sequence(s.sequence, s.parity, lockable => true);
+    END LOOP;
 END $$;
