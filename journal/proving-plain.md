@@ -20,6 +20,7 @@ A column that had lost the name `to_json` became a call of that function. And co
 
 `LOCK` takes no sequence, and each function that reads one by its number takes the lock by which a commit finds the sequences that it has used. A query that nothing refers to is parsed, and so locks its relation, but is never planned.
 `hold` uses that. A schema's renaming takes no lock on its relations. Having it lock them all would miss one that moved in meanwhile, and `code_lock` would make every insert hold up `CREATE INDEX CONCURRENTLY`. So it has a lock of its own.
+The price is that any `ALTER SCHEMA` waits for each open transaction that has inserted into an adopted table with a sequence, and that inserts are confined meanwhile.
 
 ## One check at the end
 
