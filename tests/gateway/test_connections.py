@@ -226,6 +226,22 @@ async def test_neither_a_cancel_nor_a_hang_up_stops_a_commit(server_lab, gateway
     await admin.close()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A gateway passes on the cancel of a session of another.")
+async def test_a_cancel_through_another_gateway_stops_no_commit(server_lab, gateway, open_gateway):
+    admin = await asyncpg.connect(server_lab.url)
+    await admin.execute("CREATE TABLE slower (n int UNIQUE INITIALLY DEFERRED); GRANT ALL ON slower TO raw")
+    await admin.execute("BEGIN; INSERT INTO slower VALUES (1)")
+    async with connect(gateway.port) as raw, connect(open_gateway().port, log_in=False) as cancelling:
+        raw.send(wire.query(b"INSERT INTO slower VALUES (1)"))
+        while not await admin.fetch("SELECT FROM pg_locks WHERE NOT granted"):
+            await asyncio.sleep(0.01)
+        [connection] = gateway.listener.connections
+        cancelling.send(struct.pack("!ihh", 16, 1234, 5678), connection.session.cancel_key)
+        await cancelling.until(b"")
+        await admin.close()
+        assert errors(await raw.until()) == []
+
+
 async def test_a_slow_client_or_server_ties_up_little_memory(gateway):
     size, piece = 128 << 20, b"x" * (1 << 16)
     async with connect(gateway.port) as raw, connect(gateway.port) as locker:

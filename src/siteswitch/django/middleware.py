@@ -151,7 +151,9 @@ def _conclude(request: HttpRequest, whole: RequestTransaction, response: HttpRes
         error = error or _objection(whole, response.status_code, ended=True)
     whole.roll_back()
     error = error or _doubt(whole, response.status_code)
-    if error or (response.status_code >= 400 and (whole.raised or whole.rolled_back or whole.view_raised)):
+    is_undone = whole.raised or whole.rolled_back or whole.view_raised
+    is_undone = is_undone or (whole.undid_a_block and not whole.outcome.took_effect)
+    if error or (response.status_code >= 400 and is_undone):
         error = _take_back(whole, entries=bool(error or whole.raised or whole.undid_writes)) or error
     if error and _says(answer := _answer(request, error, whole.outcome)) != _says(response):
         response = answer

@@ -43,6 +43,8 @@ class RequestTransaction:
         self.rolled_back = False
         """The view's work is undone."""
         self.view_raised = False
+        self.undid_a_block = False
+        """The view has rolled back a block of its own, and answered for that itself."""
         self.broke_late = False
         """Something raised after the view had returned."""
         self.dropped = False
@@ -83,8 +85,10 @@ class RequestTransaction:
             self._autocommits = not self.rolled_back
             self._lend([one for one in covered if one.in_atomic_block])
             try:
+                before = sum(one.undone_blocks for one in self._connections)
                 with self.outcome.in_view():
                     response = view()
+                self.undid_a_block = sum(one.undone_blocks for one in self._connections) > before
                 # Before its threads find the transaction gone.
                 self.outcome.undone |= any(one.in_atomic_block and one.will_undo_changes for one in covered)
             except BaseException:

@@ -170,7 +170,10 @@ class Storage(storage.Storage):
     def _read_key(self, read: Callable[[str, str], T], name: str, *, staged: bool = False) -> T:
         try:
             with contextlib.suppress(NotFound):
-                return read(self.kind, name)
+                found = read(self.kind, name)
+                if guard().run(lambda opened: opened.absence.is_contested((self.kind, name))):
+                    raise Missing("Two files were saved under its name, and their conflict has not been settled yet.")
+                return found
             self._settle(name, staged=staged)
             return read(self.kind, name)
         except Missing as error:

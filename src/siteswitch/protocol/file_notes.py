@@ -59,3 +59,8 @@ def deciding(notes: Sequence[FileNote]) -> FileNote | None:
     if replacement and replacement.is_unfinished:
         deletes = [note for note in deletes if replacement.change.staged in note.change.earlier]
     return deletes[0] if deletes else replacement
+
+
+def notes_a_change(row: bytes) -> bool:
+    """Whether this data of an adopted row carries such a note. See `numbered` in the tables' carrying.sql."""
+    return row.startswith(b'{"notes"') and any("over" in note["body"] for note in json.loads(row)["notes"])

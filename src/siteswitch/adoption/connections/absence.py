@@ -10,10 +10,11 @@ from siteswitch.guard.read.reads import Reader
 from siteswitch.guard.write.writes import Writer
 from siteswitch.payload import Payload
 from siteswitch.protocol.journal import Lane
-from siteswitch.protocol.keys import Condition, Head, Key, Write
+from siteswitch.protocol.keys import Condition, Head, Key, Link, Write
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
 from siteswitch.site import Site
+from siteswitch.site.links import judge_links, no_look
 
 _ARRIVAL_S = 1.5
 _AGAIN_S = 0.05
@@ -36,6 +37,14 @@ class Absence:
         await self._lease.regain()
         with asking_the_database():
             return bool((await self._reader.freshness.look_up(key, use_cache=False)).lost)
+
+    async def is_contested(self, key: Key) -> bool:
+        """Whether the name has another file than a lost one that is yet to be settled. A row that names it may have
+        been saved with either, so it is judged as a link to the lost one is."""
+        with asking_the_database():
+            links = [Link(*lost) for lost in (await self._stores.shard(key).newest_losses([key])).items()]
+            verdicts = await judge_links(self._stores, links, no_look)
+        return any(verdict.awaits and verdict.is_replaced for verdict in verdicts.values())
 
     async def stays_taken(self, key: Key) -> bool:
         """Whether its file was lost or given up, and has been neither restored nor deleted. A row may still name it."""

@@ -1,0 +1,84 @@
+"""A site that went on alone has missed an application's rows, and the files that they name."""
+
+import asyncio
+import contextlib
+import json
+from functools import partial
+
+import pytest
+from steps import FILE, holds, write
+
+from siteswitch.protocol.operations import Failover, Rejoin, Resolve
+from siteswitch_lab.simulation import application
+from siteswitch_lab.simulation.application import KIND, transact
+from siteswitch_lab.simulation.layout import Layout
+
+ROW = KIND, "row-0"
+REPLACES = json.dumps({"notes": [{"kind": FILE[0], "name": FILE[1], "body": {"over": 1}}], "row": {}}).encode()
+
+
+@contextlib.asynccontextmanager
+async def missed_by_west(faults, operator):
+    await asyncio.sleep(2)
+    with contextlib.ExitStack() as later:
+        with faults.stopped("west"):
+            await asyncio.sleep(5)
+            yield
+            later.enter_context(faults.stopped("east", "witness"))
+        await asyncio.sleep(5)
+        await operator.order(Failover("west", confirm_down=("east", "witness"), accept_missed_deletes=True))
+
+
+async def rejoin(operator):
+    await asyncio.sleep(5)
+    await operator.order(Rejoin("east"))
+    await asyncio.sleep(2)
+
+
+def is_contested(world, site):
+    return world.ask(name := f"{site}-web-0", world.services[name].absence.is_contested(FILE), 10)
+
+
+async def save_two_files_under_one_name(world, clients, faults, operator):
+    async with missed_by_west(faults, operator):
+        await write(clients)
+    await write(clients, site="west")
+    await rejoin(operator)
+    assert [await is_contested(world, site) for site in ("west", "east")] == [True, True]
+    await operator.order(Resolve(FILE, "current"))
+    return not await is_contested(world, "west")
+
+
+def test_a_name_is_contested_until_the_conflict_of_its_two_files_is_settled():
+    assert holds(save_two_files_under_one_name, Layout())
+
+
+async def replace_a_rows_file(is_edited, world, clients, faults, operator):
+    """Whether the new file is served only with the row that came with it."""
+
+    def noting(database, rows, *rest, real=application.Transaction):
+        return real(database, [(*ROW, REPLACES)], *rest)
+
+    await write(clients)
+    await transact(world, "east-web-0", [ROW[1]])
+    async with missed_by_west(faults, operator):
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(application, "Transaction", noting)
+            assert (await transact(world, "east-web-0", [ROW[1]])).outcome == "acknowledged"
+        await write(clients, deleted=True)
+        await write(clients)
+    if is_edited:
+        await asyncio.sleep(5)
+        assert (await transact(world, "west-web-0", [ROW[1]])).outcome == "acknowledged"
+    await rejoin(operator)
+    [line] = [line for line in world.storage.sites["west"].findings() if line.key == ROW]
+    return line.state == "restored" or await is_contested(world, "west")
+
+
+def test_a_rejoin_replays_the_rows_of_a_transaction_whose_files_it_replays():
+    assert holds(partial(replace_a_rows_file, False), Layout())
+
+
+@pytest.mark.xfail(strict=True, reason="A row that stays in conflict does not hold back its transaction's files.")
+def test_a_row_that_cannot_be_replayed_is_not_served_with_the_missed_transactions_file():
+    assert holds(partial(replace_a_rows_file, True), Layout())
