@@ -97,3 +97,19 @@ The drill `stalled-replica` now lets the replica take over by itself. In two run
 The write becomes readable because we cancel its wait for the replica after 5 s.
 
 These changes moved the simulator's timing, and so showed [three older faults](quicker-takeovers.md).
+
+## The runs behind the manual's figures
+
+Each figure is one run, in seconds, and misses are in bold. Four failovers beside a frozen node had complete reports, and reopened writes in 1.8 to 2.8 s.
+
+| The node, and where clients see the gap | Target | Killed | Frozen | Slow |
+| --- | --- | --- | --- | --- |
+| A primary: in its shard's writes | 2 | 1.6, **2.2**, 1.6 | 1.7, 1.7, 1.7 | **2.1**, 1.4, 1.3 |
+| Its synchronous replica | 1.5 | 0.4, 0.4, 0.6 | 0.9, 0.8, 0.8 | 0.5, 0.5, 0.5 |
+| The scribe: in all writes | 1 | **1.1**, 1.0, 0.8 | **1.5, 1.3, 1.5** | 1.0, 0.6, **1.04** |
+| A web process: in deletes | 1.5, once | 0.3, 0.2, 0.3 | 1.3, 1.3, 1.4 | 0.5, 0.6, 0.5, **recurring** |
+| A relay: in deletes | 1.5, once | 1.2, 1.3, 1.4 | 1.4, 1.3, 1.4 | 0.5, 0.5, 0.5, **recurring** |
+| The other cell, while a database node fails: the worst run | 0.5 | 0.3 | **0.6** | 0.4 |
+| A Cassandra node | 0.5 | 0.4 | 0.4 | 0.3 |
+| The reads' p99, from 2 s after a web process fails | 0.1 | 0.08, 0.06, 0.06 | **2.8, 2.9, 2.7** | **2.1, 0.14, 0.15** |
+| A switch's pause, by which of five roles is frozen at the new site | 1 | | 0.3 to 0.5 | |
