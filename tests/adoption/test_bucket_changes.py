@@ -150,6 +150,17 @@ async def test_files_that_both_wrote_are_all_named_and_left_alone(app, old, fini
     assert [old.get(name) for name in changes] == [None, b"4"]
 
 
+async def test_a_file_that_the_guard_wrote_and_old_code_deleted_is_named_once(app, old):
+    old.put("passport", b"original")
+    assert await served(app, "passport") == b"original"
+    await through_the_guard(app, "passport", b"replaced")
+    old.delete("passport")
+    [problem] = app.must("adopt", outcome="needs_attention")["problems"]
+    assert "deleted in the bucket, such as 'passport'" in problem
+    app.must("adopt")
+    assert await served(app, "passport") == b"replaced"
+
+
 async def test_a_file_that_the_guard_deletes_as_it_is_being_compared_is_no_clash(app, old, monkeypatch):
     """The delete retires every revision that could vouch for the object, between the look at the head and the next."""
     from siteswitch.adoption.command import adopt as command

@@ -3,7 +3,8 @@
 import asyncio
 from contextlib import ExitStack
 
-from steps import FILE, PAGE, until, write
+import pytest
+from steps import FILE, PAGE, holds, until, write
 from test_duties import problems
 from test_seats import BARE, await_ready, done, fill, invite, play, refused, status
 
@@ -108,3 +109,16 @@ def test_no_seat_or_switch_goes_to_a_site_that_has_no_record_of_a_first_copy():
         world.config.adopt.buckets.clear()
 
     play(script, BARE)
+
+
+async def name_a_bucket_that_was_never_copied(world, clients, faults, operator):
+    world.config.adopt.buckets["media"] = Bucket(site="east", bucket="uploads")
+    await asyncio.sleep(8)
+    is_ready = (await status(world)).sites["west"].ready
+    world.config.adopt.buckets.clear()
+    return not is_ready
+
+
+@pytest.mark.xfail(strict=True, reason="Only a switch and `check` ask for proof of a first copy.")
+def test_status_calls_no_standby_ready_that_has_no_record_of_a_first_copy():
+    assert holds(name_a_bucket_that_was_never_copied, BARE)

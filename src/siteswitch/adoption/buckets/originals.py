@@ -89,7 +89,7 @@ class Originals:
         from siteswitch.adoption.buckets.records import originals_of  # It loads the driver.
 
         entries = await originals_of(own.database, [key]) if (own := self._site.stores.tables(key)) else []
-        return [(version, one) for _, version, one in entries if one.source == self.buckets[key[0]].source]
+        return [(version, one) for _, version, one in entries if version and one.source == self.buckets[key[0]].source]
 
     async def _state(self, *, to_write: bool) -> State:
         """A read needs one that shows every `adopt --remove` that has ended."""

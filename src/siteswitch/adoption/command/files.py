@@ -26,6 +26,8 @@ from siteswitch.stores.base import Bodies
 
 _PAGE = 1000
 _NAMED = 20
+_TOLD = 0
+"""Under this version, which no write has, lies the agreement from which `adopt` has said that both sides departed."""
 
 
 @dataclass(frozen=True)
@@ -37,6 +39,13 @@ class File:
     """Through the guard, since then. A file with no agreement on record counts as changed."""
     given_up: bool
     """`--give-up-on` removed it or rolled it back, which no user asked for. Removing only a copy is no change."""
+    was_named: bool = False
+    """`adopt` has told the operator that its object has changed too."""
+
+    @property
+    def awaits_its_object(self) -> bool:
+        """The guard has replaced it, and its object's removal would be news."""
+        return self.changed and not (self.head.deleted or self.was_named) and any(one.etag for one in self.agreed)
 
     def agreed_on(self, etag: str) -> bool:
         return any(original.etag == etag for original in self.agreed)
@@ -59,6 +68,10 @@ class Files:
 
     async def agree(self, key: Key, version: Version, original: Original) -> None:
         await patiently(lambda: together(self._record(site, [(key, version, original)]) for site in self._job.sites))
+
+    async def note_named(self, file: File) -> None:
+        if file.awaits_its_object:
+            await self.agree(file.head.key, _TOLD, file.agreed[0])
 
     async def lost_digests(self, file: File) -> list[bytes]:
         """For a file with no agreement on record: a failover may have lost its copy, and replayed the replacement."""
@@ -150,14 +163,17 @@ class Files:
         requests = await self.originals.given_up(heads)
         lines = await self._job.site.stores.findings_of(keys, "given_up")
         for head in heads:
-            entries = [entry for entry in by_key.get(head.key, ()) if entry[1] <= head.version]
+            told = [entry[2] for entry in by_key.get(head.key, ()) if entry[1] == _TOLD]
+            entries = [entry for entry in by_key.get(head.key, ()) if _TOLD < entry[1] <= head.version]
             version = max((entry[1] for entry in entries), default=0)
             entries = [entry for entry in entries if entry[1] == version]
             listed = any(_parts(line, head, version) for line in lines if line.key == head.key)
             if version < head.version and (head.key in requests or listed):
                 files.append(File(head, [], changed=requests.get(head.key) != giving_up(version), given_up=True))
             else:
-                files.append(File(head, [e[2] for e in entries], changed=version != head.version, given_up=False))
+                agreed = [entry[2] for entry in entries]
+                was_named = any(original in told for original in agreed)
+                files.append(File(head, agreed, version != head.version, given_up=False, was_named=was_named))
             newest += entries[-1:]
         for site, record in zip(sites, records, strict=True):
             held = {entry[:2] for entry in record}
@@ -199,10 +215,12 @@ class Troubles:
         self.counts: dict[str, int] = {}
         self._names: dict[str, list[str]] = {}
 
-    def note(self, why: str, name: str) -> None:
+    def note(self, why: str, name: str, most: int = _NAMED) -> bool:
+        """Whether its sentence has room for the name."""
         self.counts[why] = self.counts.get(why, 0) + 1
-        if len(names := self._names.setdefault(why, [])) < _NAMED:
+        if has_room := len(names := self._names.setdefault(why, [])) < most:
             names.append(name)
+        return has_room
 
     def sentences(self) -> list[str]:
         return [

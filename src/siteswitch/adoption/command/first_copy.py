@@ -14,7 +14,7 @@ from siteswitch.adoption.command.files import File, Files, Troubles
 from siteswitch.adoption.command.job import Job, patiently
 from siteswitch.guard.errors import ConditionFailed, NotFound, Overtaken
 from siteswitch.payload import Payload
-from siteswitch.protocol.keys import MAX_NAME_BYTES, Condition, Head, Revision, Write
+from siteswitch.protocol.keys import MAX_NAME_BYTES, Condition, Revision, Write
 from siteswitch.protocol.originals import Original
 from siteswitch.runtime.tasks import each
 from siteswitch.runtime.window import each_by_size
@@ -33,6 +33,11 @@ _UNEXPLAINED = (
     "there after an `adopt --remove`, so they are not served. Delete those that you do not want through the guard. "
     "Then `adopt --remove {kind}` writes any others to the bucket, and `adopt` copies them."
 )
+_DELETED_TOO = (
+    "files of {kind} were written through the guard and deleted in the bucket, such as {names}. The guard still serves "
+    "them. Delete those that you do not want through the guard, and run it again, which names none of these twice."
+)
+_NAMED_ONCE = 1_000
 ARCHIVED = (
     "objects in {kind}'s bucket are archived, such as {names}. All the others are copied. Restore them, or move them "
     "out of the bucket, and run it again."
@@ -58,7 +63,7 @@ class FirstCopy:
     async def run(self) -> bool:
         """False if it has added to the job's problems."""
         for _ in range(_PASSES):
-            self._troubles = Troubles(self._kind)
+            self._troubles, self._named = Troubles(self._kind), list[File]()
             listed = await self._follow_listing()
             if not self._finished:
                 await self._follow_deletes(listed)
@@ -66,11 +71,12 @@ class FirstCopy:
                 break
         if not self._finished and await self._files.has_no_past():
             await self._name_unexplained()
+        await each(self._named, self._files.note_named, at_once=32)
         self._job.problems += self._troubles.sentences()
         return not self._troubles.counts
 
     async def _follow_listing(self) -> Counter[int]:
-        """Copies what is new or replaced. Returns the sums of the listed names that the guard has not changed."""
+        """Copies what is new or replaced. Returns the sums of the listed names whose removal would matter."""
         job, sums, sent = self._job, Counter[int](), 0
         self._tally["objects"] = 0
         async for page in self._bucket.pages():
@@ -81,7 +87,7 @@ class FirstCopy:
                 if not 1 <= len(item.name.encode()) <= MAX_NAME_BYTES:
                     self._troubles.note(_MISNAMED, item.name)
                     continue
-                if not (file and file.changed):
+                if not (file and file.changed) or file.awaits_its_object:
                     _add(sums, item.name)
                 if not (file and file.agreed_on(item.etag)):
                     due.append((item, file))
@@ -101,8 +107,13 @@ class FirstCopy:
         if self._finished and any(agreed.modified == int(item.modified) for agreed in file.agreed):
             return False
         if file.changed and await self._files.has_others_headers(item, file):
-            self._troubles.note(CLASH, item.name)
+            self._note_clash(file)
         return not file.changed and await self._bucket.has_new_headers(item, file.agreed)
+
+    def _note_clash(self, file: File) -> None:
+        """The operator is told to remove its object, so that will be no news."""
+        self._troubles.note(CLASH, file.head.key[1])
+        self._named.append(file)
 
     async def _follow(self, item: Listed, file: File | None) -> None:
         """For an object that is not the one on record."""
@@ -130,7 +141,7 @@ class FirstCopy:
         head = file.head
         lost, same = await self._files.lost_digests(file), bool(head.body and payload.matches(head.body))
         if (not same or await self._files.contradicts(original, head)) and payload.digest not in lost:
-            self._troubles.note(CLASH, head.key[1])
+            self._note_clash(file)
         if not self._finished or file.agreed or lost or head.links or not same:
             return False
         return [revision.data for revision in await self._job.site.stores.revisions([(head.key, head.version)])] == [
@@ -141,17 +152,22 @@ class FirstCopy:
         """Sums stand for the names, so that a bucket of any size fits in memory. A read confirms each absence."""
         held = Counter[int]()
         async for page in self._held():
-            for head in page:
-                _add(held, head.key[1])
+            for file in page:
+                _add(held, file.head.key[1])
         if not (differing := {group for group in held if held[group] != listed[group]}):
             return
         async for page in self._held():
             if await self._files.was_finished():  # By another run, meanwhile.
                 return
-            doubtful = [head for head in page if hash(head.key[1]) % _GROUPS in differing]
-            await each(doubtful, lambda head: patiently(partial(self._follow_delete, head)), at_once=32)
+            doubtful = [file for file in page if hash(file.head.key[1]) % _GROUPS in differing]
+            await each(doubtful, lambda file: patiently(partial(self._follow_delete, file)), at_once=32)
 
-    async def _follow_delete(self, head: Head) -> None:
+    async def _follow_delete(self, file: File) -> None:
+        head = file.head
+        if file.changed:  # Nothing says which came later.
+            if not await self._bucket.find(head.key[1]) and self._troubles.note(_DELETED_TOO, head.key[1], _NAMED_ONCE):
+                self._named.append(file)
+            return
         if not self._tally["objects"]:
             self._troubles.note(_EMPTIED, head.key[1])
             return
@@ -174,9 +190,10 @@ class FirstCopy:
         async for page in self._files.pages():
             await each([f.head.key[1] for f in page if f.changed and predates_records(f.head, state)], look, at_once=32)
 
-    async def _held(self) -> AsyncIterator[list[Head]]:
+    async def _held(self) -> AsyncIterator[list[File]]:
         async for page in self._files.pages():
-            yield [f.head for f in page if not (f.changed or f.head.deleted or self._files.may_have_been_finished(f))]
+            held = (file for file in page if file.awaits_its_object or not (file.changed or file.head.deleted))
+            yield [file for file in held if not self._files.may_have_been_finished(file)]
 
 
 def _add(sums: Counter[int], name: str) -> None:
