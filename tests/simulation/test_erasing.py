@@ -109,8 +109,6 @@ def test_status_names_the_hold_until_the_rejoin_has_ended_it():
 
 async def fill_the_keepers_before_the_repair(ending, scene):
     world = scene.world
-    await write(scene.clients)
-    await asyncio.sleep(2)
     scene.stall()
     assert (await scene.put(**BARE)).bare
     with ExitStack() as outage:
