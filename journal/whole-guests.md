@@ -13,3 +13,5 @@
 The comparison takes the rows first, then the names of the bodies, and then reads each body that has no stamp. So it also checks a bulk copy's bytes. Only the second and third designs were sketched, and only the last was built.
 
 **What is left.** A guest compares its rows with the writer's alone. A row that the writer has lost behind the guard still takes an audit, while the standby is there.
+
+**While an upgrade rolls,** a guest still records findings too, since a controller of 0.7.0 goes by those.

@@ -9,6 +9,8 @@ from test_duties import problems
 from test_seats import BARE, await_ready, done, fill, invite, play, refused, status
 
 from siteswitch.config.settings import Bucket
+from siteswitch.protocol import election
+from siteswitch.protocol.cases import DAMAGE
 from siteswitch.protocol.operations import Audit, Failover, PlaceReplace, Reconcile, Rejoin, Switch
 
 
@@ -122,3 +124,20 @@ async def name_a_bucket_that_was_never_copied(world, clients, faults, operator):
 @pytest.mark.xfail(strict=True, reason="Only a switch and `check` ask for proof of a first copy.")
 def test_status_calls_no_standby_ready_that_has_no_record_of_a_first_copy():
     assert holds(name_a_bucket_that_was_never_copied, BARE)
+
+
+@pytest.mark.parametrize("level", [1, 2])
+def test_a_guest_lists_what_it_lacks_only_while_an_older_controller_may_judge_it(monkeypatch, level):
+    async def script(world, clients, faults, operator):
+        await fill(world, operator, "north")
+        with faults.lagging("blobs", 60):
+            await write(clients)
+            await asyncio.sleep(2)
+            (outage := ExitStack()).enter_context(faults.stopped("east"))
+        with outage:
+            await done(operator, Failover("west"))
+            await asyncio.sleep(10)
+            assert any(line.operation == DAMAGE for line in world.storage.sites["north"].findings()) == (level == 1)
+
+    monkeypatch.setattr(election, "LEVEL", level)
+    play(script, BARE)

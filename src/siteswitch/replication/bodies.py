@@ -11,7 +11,7 @@ from siteswitch.replication.tombstones import undeleted
 from siteswitch.runtime.limiter import Priority
 from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
-from siteswitch.site.guest import is_guest, note_lacking
+from siteswitch.site.guest import is_guest, lists_damage, note_lacking
 from siteswitch.site.notices import doubt_keys
 from siteswitch.site.wholeness import Flaw, flaws, flaws_of_each, is_whole
 from siteswitch.stores.base import Garbage, Rows
@@ -71,6 +71,7 @@ async def record_dangling(
     current = [i for i in lacking if max((h[i.key].version for h in found if i.key in h), default=0) == i.version]
     if is_guest(site):
         await note_lacking(site, cell, [intent.key for intent in current])
+    if not lists_damage(site):
         return
     lines = await record_damage(site.stores, [Finding(DAMAGE, i.key, i.version, "dangling", (store,)) for i in current])
     await doubt_keys(site, [line.key for line in lines])

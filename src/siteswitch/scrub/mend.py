@@ -21,7 +21,7 @@ from siteswitch.replication.transfer import Wanted, transfer
 from siteswitch.runtime import metrics
 from siteswitch.scrub.bodies import Damage, examine, read
 from siteswitch.scrub.walk import Job
-from siteswitch.site.guest import is_guest, note_lacking
+from siteswitch.site.guest import is_guest, lists_damage, note_lacking
 from siteswitch.site.notices import doubt_keys
 from siteswitch.stores.damage import record_damage
 
@@ -112,6 +112,7 @@ async def _report(job: Job, heads: list[Head], state: FindingState, note: str = 
         return []
     if is_guest(site):
         await note_lacking(site, job.cell, [line.key for line in lines if state == "open"])
+    if not lists_damage(site):
         return []
     lines = await record_damage(site.stores, lines)
     for line in lines:

@@ -50,6 +50,11 @@ def is_guest(site: Site) -> bool:
     return bool((guest := site.journal.state.filling) and guest.name == site.name)
 
 
+def lists_damage(site: Site) -> bool:
+    """A controller of release 0.7.0 judges a guest by its findings, so it records them until the upgrade has ended."""
+    return not is_guest(site) or site.journal.state.level < 2
+
+
 def _comparison_of(site: Site) -> str:
     """Its database may have begun as a copy of another site's."""
     return f"comparison of {site.name}"
