@@ -448,14 +448,13 @@ async def test_taking_an_authority_out_fails_no_call_of_those_who_have_new_certi
 
 
 @on_uvloop
-async def test_a_channel_that_is_first_used_while_the_files_are_in_mid_copy_fails_as_a_call_does(tls):
+async def test_a_channel_that_is_first_used_while_the_files_are_in_mid_copy_uses_the_last_good_ones(tls):
     node = free_node()
     config, on_a_channel = config_for(node, tls), TryLane("blobs", 0)
     network, whole = caller.TlsNetwork(config), tls.cert_file.read_bytes()
     async with answerer.serve(config, node, lambda _: asyncio.sleep(0)):
         tls.cert_file.write_bytes(whole[: len(whole) // 2])
-        with pytest.raises(NotDelivered):
-            await network.call("peer", on_a_channel, PATIENCE_S)
+        await network.call("peer", on_a_channel, PATIENCE_S)
         tls.cert_file.write_bytes(whole)
         await network.call("peer", on_a_channel, PATIENCE_S)
         await network.close()

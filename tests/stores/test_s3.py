@@ -12,13 +12,14 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 from msgspec.structs import replace
 
+from siteswitch.config import Secret
 from siteswitch.payload import Payload
 from siteswitch.protocol.keys import Body, Revision, key_hash
 from siteswitch.protocol.originals import Original
 from siteswitch.site.trials import attempt
 from siteswitch.site.wholeness import flaws
 from siteswitch.stores.adopted_bucket import ExactBucket, Listed, Rejected
-from siteswitch.stores.base import Busy, Unreadable
+from siteswitch.stores.base import Busy, StoreError, Unreadable
 from siteswitch.stores.s3 import bodies as s3
 from siteswitch.stores.s3 import listing as s3_listing
 from siteswitch.stores.s3.bodies import S3Bodies
@@ -55,6 +56,16 @@ async def test_more_large_files_than_are_hashed_at_once(config, kind):
     for object_, payload in payloads.items():
         await store.put(object_, payload)
     assert await store.digests(list(payloads)) == [payload.digest for payload in payloads.values()]
+
+
+async def test_a_replaced_key_is_used_without_a_restart(config, kind, tmp_path):
+    (key := tmp_path / "key").write_text("revoked")
+    store, large = S3Bodies(replace(config, secret_key=Secret(f"file:{key}"))), Payload(os.urandom(1 << 20))
+    with pytest.raises(StoreError):
+        await store.put(((kind, "a"), 1), large)
+    key.write_text(config.secret_key.reveal())
+    await store.put(((kind, "a"), 1), large)
+    assert (await store.get(((kind, "a"), 1))).digest == large.digest
 
 
 async def test_the_object_of_a_trial_that_was_cut_short_is_removed(config, kind, monkeypatch):

@@ -104,16 +104,16 @@ class S3Bodies:
         self._size_limit = SizeLimit(config, f"{s3_checks.RESERVED}-absent")
         self.sightings, self._finder = Sightings(), s3_listing.Finder()
         self._authority = Authority(config.ca_file)
-        self._opened: tuple[str | None, Endpoints[S3Store]] | None = None
+        self._opened: tuple[tuple[str | None, str, str], Endpoints[S3Store]] | None = None
         self._trials: set[tuple[str, str | None]] = set()
         self._trials_listed_at = -math.inf
 
     @property
     def _nodes(self) -> Endpoints[S3Store]:
-        """A client trusts for good what it was made with, so a new authority takes new clients."""
-        authority = self._authority.get()
-        if not self._opened or self._opened[0] != authority:
-            self._opened = authority, self._open(authority)
+        """A client trusts for good what it was made with, so a new authority or key takes new clients."""
+        given = self._authority.get(), self._config.access_key.reveal(), self._config.secret_key.reveal()
+        if not self._opened or self._opened[0] != given:
+            self._opened = given, self._open(given[0])
         return self._opened[1]
 
     def _open(self, authority: str | None) -> Endpoints[S3Store]:
