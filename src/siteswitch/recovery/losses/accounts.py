@@ -16,10 +16,12 @@ from siteswitch.protocol.keys import Key
 from siteswitch.protocol.lost_writes import REPLACED, dossiers, is_moot, newest_by_epoch, replacement
 from siteswitch.protocol.naming import shard_name
 from siteswitch.protocol.operations import Failover, Operation
+from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.trust import Record, Verified, recorded_through
-from siteswitch.protocol.versions import Version, epoch_of
+from siteswitch.protocol.versions import NEWER_THAN_ANY, Version, epoch_of
 from siteswitch.protocol.voids import is_void
-from siteswitch.replication.losses import finding_of, record_findings
+from siteswitch.replication.evict import evicting_or_distrusting
+from siteswitch.replication.losses import doubt_lost, finding_of, record_findings
 from siteswitch.replication.trust import watch
 from siteswitch.replication.trust.watermarks import NO_HEADWAY_S, has_set_aside
 from siteswitch.runtime import clock
@@ -119,8 +121,19 @@ async def _list(site: Site, cell: Cell, rows: Rows, losses: list[Loss]) -> None:
         else:
             failed_over = version <= lost_through or is_void(state.voids, version)
             findings.append(finding_of(loss, state.operation if failed_over else DAMAGE))
+    await _withhold(site, losses)
     await record_findings(site.stores, findings)
     await rows.release(moot)
+
+
+async def _withhold(site: Site, losses: list[Loss]) -> None:
+    """No cache serves a key's older version once its loss is listed. A write that the other site made unseen is set
+    aside as its row arrives, with no entry in the journal, and so no auditor evicts it."""
+    voids = site.journal.state.voids
+    unseen = [loss for loss in losses if is_void(voids, loss.intent.version) and not is_row(loss.intent.key)]
+    async with evicting_or_distrusting(site) as evict:
+        await evict([(loss.intent.key, NEWER_THAN_ANY) for loss in unseen])
+    await doubt_lost(site, unseen)
 
 
 async def _arrived(cell: Cell, losses: list[Loss]) -> dict[Key, dict[int, Version]]:
