@@ -148,7 +148,9 @@ async def test_transactions_that_delete_different_rows_all_commit_and_each_chang
     assert await app.agree("counters") == ["(3,0)"] and len(set(tokens)) == 3
     async with snapshot(app, opened) as third:
         await third.execute("DELETE FROM counters")
-    assert await app.rows(app.writer, "SELECT count(*) FROM siteswitch_tables.removals") == [(1,)]
+    assert await app.rows(app.writer, "SELECT count(*) FROM siteswitch_tables.removals WHERE kind <> '(repairs)'") == [
+        (1,)
+    ]
 
 
 async def test_a_key_that_came_and_went_is_refused_before_the_journal_hears_of_it(app, opened, monkeypatch):

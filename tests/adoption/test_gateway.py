@@ -17,6 +17,9 @@ import pytest
 import redis
 
 from siteswitch.frontends.gateway.fenced_cache import MARKER
+from siteswitch.guard import Payload
+from siteswitch.protocol.keys import Revision
+from siteswitch.protocol.versions import pack
 from siteswitch_lab import configs
 from siteswitch_lab.binaries import program
 from siteswitch_lab.gateways import HTTP_PORT, MIGRATIONS_PORT, SQL_PORT, cache_url, host_of, serving, settings
@@ -393,6 +396,21 @@ def test_no_read_shows_a_row_whose_delete_has_been_acknowledged(app, gateways, o
         for read in reads:
             assert getattr(read.exception(), "sqlstate", None) == "57P03" or read.result() == 0
         writer.execute(DELETES["delete"])
+
+
+async def test_the_writer_s_cache_is_emptied_when_the_harness_deletes_a_file_and_not_when_a_client_does(app, gateways):
+    async with app.guard() as opened:
+        await opened.wait_readable(30)
+        before = (await opened.view()).repairs
+        await asyncio.gather(*(opened.put("media", "own", body=Payload(b"%d" % n)) for n in range(8)))
+        await opened.delete("media", "own")
+        assert (await opened.view()).repairs == before
+        with redis.Redis.from_url(cache_url(app.lab, app.writer, "siteswitch-db1")) as cache:
+            cache.set("file", "old")
+            for site in SITES:  # As a rejoin does with a delete that was missed.
+                async with app.guard(site) as there:
+                    await there._site.stores.copy_in([Revision(("media", "missed"), pack(0, 7), deleted=True)])
+            wait_for(app.lab.folder, "an empty cache", lambda: not cache.exists("file"))
 
 
 def test_the_standby_s_cache_admits_the_application_and_keeps_nothing(app, gateways):

@@ -21,6 +21,16 @@ BEGIN
         INSERT INTO pending VALUES ('removed', kind);
         PERFORM watch();
     END IF;
+    -- At the writer, a file that has changed by anything but a client's commit. See `outdate_caches`.
+    IF NOT starts_with(kind, 'table:') AND (SELECT writable FROM siteswitch.fence) AND (
+        TG_OP = 'DELETE' OR NEW.version IS DISTINCT FROM OLD.version AND NOT EXISTS (
+            SELECT FROM siteswitch.revisions r, siteswitch.fence f
+            WHERE r.version = NEW.version AND r.version >> 43 = f.epoch AND r.version > coalesce(OLD.version, 0)
+              AND r.source = 'commit' AND coalesce(r.origin, 0) = 0 AND (r.deleted OR coalesce(r.basis, 0) = 0)))
+    THEN
+        INSERT INTO pending VALUES ('removed', '(repairs)');
+        PERFORM watch();
+    END IF;
     IF starts_with(kind, 'table:') AND current_setting('siteswitch.recording', true) IS DISTINCT FROM 'on' THEN
         INSERT INTO pending VALUES ('arrived', kind, name_in(key));
         PERFORM watch();
