@@ -9,10 +9,12 @@ from functools import partial
 from gzip import GzipFile
 from typing import Any, Self, TypeVar
 
+from django.conf import settings
 from django.core.exceptions import ImproperlyConfigured
 from django.core.files import File, storage
 from django.urls import reverse
 from django.utils.deconstruct import deconstructible
+from django.utils.module_loading import import_string
 
 from siteswitch.django import signatures, uploads
 from siteswitch.django.changes import Change, after_commit, deciding_note, finish_earlier, version_of
@@ -336,6 +338,9 @@ class Storage(storage.Storage):
 
 def usual_seconds(kind: str) -> int | None:
     """The strictest that `STORAGES` gives the kind. The URLs of any other storage say how long they last."""
-    stores = (storage.storages[alias] for alias in storage.storages.backends)
+    backends = {alias: import_string(given["BACKEND"]) for alias, given in settings.STORAGES.items()}
+    # Another class's storage is never made here, since it may lack settings that this program has no use for.
+    ours = [alias for alias, made in backends.items() if not isinstance(made, type) or issubclass(made, Storage)]
+    stores = (storage.storages[alias] for alias in ours)
     given = [one.url_seconds for one in stores if isinstance(one, Storage) and one.kind == kind] or [_URL_SECONDS]
     return min((seconds for seconds in given if seconds is not None), default=None)
