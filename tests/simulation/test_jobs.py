@@ -32,6 +32,9 @@ class Job:
     def __init__(self, jobs, site):
         self.site, self.asked, self._jobs, self._loop = site, False, jobs, jobs.loop
         self.start, self._deadline, self._finish = jobs.loop.now, float("inf"), float("inf")
+        self.crashes = site == jobs.crashes_at
+        if self.crashes:
+            self._finish = self.start + 0.3
         jobs.append(self)
 
     @property
@@ -43,15 +46,18 @@ class Job:
             self._deadline = self._loop.now + max(deadline - clock.now(), 0)
 
     def terminate(self):
+        self.asked_at = self._loop.now
         self.asked, self._finish = True, self._loop.now + self._jobs.stopping_s
 
     async def wait(self):
         while self._loop.now < self.end:
             await asyncio.sleep(0.05)
-        return 0
+        return int(self.crashes)
 
 
 class Jobs(list):
+    crashes_at = None
+
     def __init__(self, world, sites=("east", "west"), stopping_s=2, dying_s=0, name="worker", grace_s=GRACE_S):
         self.loop, self.stopping_s, self.dying_s, self.runners = world.loop, stopping_s, dying_s, {}
         for site in sites:
@@ -123,6 +129,42 @@ def test_a_slow_worker_keeps_a_website_down_for_no_longer_than_the_limit(max_pau
     assert run_script(partial(stop_a_slow_worker_beside_a_website, max_pause_s), Layout()).offences == []
 
 
+async def lose_the_website(how, world, clients, faults, operator):
+    await (jobs := Jobs(world, stopping_s=100 if how == "it is slow to exit" else 0, grace_s=120)).run_at("east")
+    jobs.crashes_at = "west" if how == "it crashes at the new site" else None
+    with faults.lagging("blobs", 20 if how == "its runner dies in the drain" else 0):
+        await write(clients, FILE)
+        order = asyncio.create_task(operator.order(Switch("west", 10), 100))
+        if how == "its runner dies in the drain":
+            await asyncio.sleep(3)
+            world.loop.after(0, world.process("west-web-0"), jobs.runners["west"]._tasks.cancel)
+        moved = await order
+    assert (moved.outcome, jobs[-1].site) == ("aborted", "east"), moved.reason
+    if how == "it is slow to exit":
+        assert jobs[-1].start - jobs[0].asked_at == pytest.approx(moved.write_pause_seconds, abs=0.5)
+        assert moved.write_pause_seconds < 10
+    jobs.crashes_at, jobs.stopping_s = None, 0
+    if how == "its runner dies in the drain":
+        Jobs(world, ["west"])
+
+
+@pytest.mark.parametrize("how", ["it is slow to exit", "it crashes at the new site", "its runner dies in the drain"])
+def test_a_website_that_cannot_move_is_back_at_the_old_site(how):
+    assert run_script(partial(lose_the_website, how), Layout()).offences == []
+
+
+async def stop_every_runner(world, clients, faults, operator):
+    await (jobs := Jobs(world)).run_at("east")
+    for site, runner in jobs.runners.items():
+        world.loop.after(0, world.process(f"{site}-web-0"), runner._tasks.cancel)
+        world.loop.after(0, world.process(f"{site}-web-0"), runner._keepers.stop)
+    assert (await operator.order(Switch("west"))).outcome == "done"
+
+
+def test_a_job_whose_runners_have_all_just_ended_holds_no_switch_back():
+    assert run_script(stop_every_runner, Layout()).offences == []
+
+
 async def start_slowly(is_healthy, world, clients, faults, operator):
     """The application takes 8 s to start, or never does."""
     hooks._await_health = lambda *_: asyncio.sleep(8, (is_healthy, ""))
@@ -131,7 +173,7 @@ async def start_slowly(is_healthy, world, clients, faults, operator):
     moved = await operator.order(Switch("west"))
     world.config.hooks.clear()
     assert moved.outcome == ("done" if is_healthy else "needs_attention")
-    assert moved.write_pause_seconds == pytest.approx(jobs.gap_s + 8, abs=0.5)
+    assert moved.write_pause_seconds == pytest.approx(jobs.gap_s + 2 + 8, abs=0.5)  # Hooks follow the job's first 2 s.
 
 
 @pytest.mark.parametrize("is_healthy", [True, False])
@@ -228,12 +270,13 @@ def test_a_rehearsal_fails_if_no_job_would_take_over():
 
 async def abort_while_a_job_is_slow_to_stop(world, clients, faults, operator):
     await (quick := Jobs(world, stopping_s=0)).run_at("east")
-    await Jobs(world, stopping_s=60, name="slow", grace_s=60).run_at("east")
+    await (slow := Jobs(world, stopping_s=60, name="slow", grace_s=60)).run_at("east")
     order = asyncio.create_task(operator.order(Switch("west")))
     await until(lambda: quick[0].end < world.loop.now)
     assert (await operator.order(Abort())).outcome == "done"
     await quick.run_at("east")
     assert (await order).outcome == "aborted"
+    slow.stopping_s = 0  # Or no later switch could end.
 
 
 async def lose_the_controller_during_the_drain(world, clients, faults, operator):

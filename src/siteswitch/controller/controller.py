@@ -435,8 +435,7 @@ class Controller:
         jobs = self._observer.jobs
         programs = jobs.programs(self.site)
         if call.roll_call:
-            _, answered = await asyncio.gather(
+            _, programs = await asyncio.gather(
                 self._roll.guards(roll_call=True, patience_s=0), jobs.roll_call(self.site)
             )
-            programs = answered if call.answered else programs | answered
         return replace(self._roll.ways_in(answered=call.answered), jobs=programs)

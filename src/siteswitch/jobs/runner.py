@@ -54,7 +54,7 @@ class Runner:
         self._job: Job | None = None
         self._job_tenure: str | None = None
         self._kill_at = self._leased_until = math.inf
-        self._lapsed = False
+        self._lapsed = self._failed = False
         self._told_to_stop: dict[str, float] = {}
         """Until when each controller's order holds."""
         self._leaving = False
@@ -113,6 +113,9 @@ class Runner:
                 log.info("asking the job to stop within %g s", self._grace_s)
                 self._kill_at = clock.now() + self._grace_s
                 job.terminate()
+            elif not self._stopping and self._kill_at < math.inf:
+                # The switch has aborted. A website that is winding down serves nobody, and keeps its successor out.
+                self._kill_at = min(self._kill_at, clock.now())
             self._lapsed |= clock.now() > self._leased_until
             self._leased_until = self._holder.serves_until
             job.allow_until(min(self._leased_until, self._kill_at) if self._tenure == self._job_tenure else 0)
@@ -132,12 +135,13 @@ class Runner:
         code = await self._job.wait()
         self._lapsed |= clock.now() > self._leased_until
         log.info("the job has ended with code %d%s", code, ", and the lease had run out" if self._lapsed else "")
-        self._job = None
+        self._job, self._failed = None, code != 0 and self._kill_at == math.inf
         self._keepers.confirm(self._holder.seen)
         self._changed.notify()
 
     async def _check_in(self, controller: str) -> None:
-        call = JobCheckIn(self._name, self._site.name, self._grace_s, bool(self._job), self._stopping, LEVEL)
+        running = bool(self._job) and (self._stopping or self._kill_at == math.inf)
+        call = JobCheckIn(self._name, self._site.name, self._grace_s, running, self._stopping, LEVEL, self._failed)
         told = await self._site.journal.ask(call, _ASK_S, nodes=[controller])
         if controller in told:
             self._told_to_stop[controller] = clock.now() + _CONTROLLER_S if told[controller] else 0

@@ -12,13 +12,14 @@ from contextlib import ExitStack, contextmanager
 from siteswitch.operations.run import Run
 from siteswitch.protocol.messages.controllers import JobCheckIn
 from siteswitch.protocol.messages.moves import Inquire, Progress
-from siteswitch.protocol.operations import STOP_JOBS
+from siteswitch.protocol.operations import STOP_JOBS, Switch
 from siteswitch.runtime import clock
 from siteswitch.runtime.tasks import Signal
 from siteswitch.site import Site
 
 _HELD_S, _BRIEF_S = 1.0, 0.1
 _SILENT_S = 10.0
+_STEADY_S = 2.0
 _ALL_HEARD_S = 4.0
 """By then every runner has checked in with a controller that has just started."""
 _ASK_S, _AGAIN_S, _ROLL_CALL_S = 1.5, 0.3, 1.5
@@ -85,17 +86,24 @@ class Jobs:
         while await under_way(site, switch, to, jobs_stopped=(told := self.have_stopped(old))):
             await self._answered.until(lambda told=told: self.have_stopped(old) != told, _AGAIN_S)  # type: ignore[misc]
 
-    async def await_start(self, site: str, programs: frozenset[str], timeout_s: float) -> set[str]:
-        """Returns the programs of which no job has been seen to run in that time."""
-        left = set(programs)
+    async def await_start(self, site: str, programs: frozenset[str], timeout_s: float) -> dict[str, float]:
+        """When each program that has come up did. One of its jobs must run for a while, or end well."""
+        since, started = dict[str, float](), dict[str, float]()
 
-        def have_started() -> bool:
-            left.difference_update(job.program for job in self.at(site) if job.running and not job.stopping)
-            return not left
+        def have_started(steady_s: float = _STEADY_S) -> bool:
+            for job in (job for job in self.at(site) if job.program in programs and not job.stopping):
+                if job.running:
+                    began = since.setdefault(job.name, clock.now())
+                    if clock.now() - began >= (_STEADY_S if job.failed else steady_s):
+                        started.setdefault(job.program, began)
+                elif (ran_from := since.pop(job.name, None)) is not None and not job.failed:
+                    started.setdefault(job.program, ran_from)
+            return started.keys() >= programs
 
         with self._counted(self._watches, site):
-            await self._answered.until(have_started, timeout_s)
-        return left
+            if not await self._answered.until(have_started, timeout_s):
+                have_started(0)
+        return started
 
 
 async def under_way(site: Site, switch: str, to: str, *, jobs_stopped: bool = False) -> Progress | None:
@@ -143,7 +151,8 @@ class JobPause:
     def note(self, progress: Progress) -> None:
         """The old site's controller, or an earlier one of this site, may have stopped them before this one heard."""
         if STOP_JOBS in progress.steps:
-            self._programs = self._programs or self._jobs.programs(self._old)
+            # A runner that never heard of the stop is dead, and so was its job.
+            self._programs = frozenset(job.program for job in self._jobs.at(self._old) if job.stopping)
             self._began(clock.now() - progress.stopped_s - (progress.pause_s or 0))
 
     def _began(self, at: float) -> None:
@@ -155,7 +164,11 @@ class JobPause:
             self._stop.close()
 
     async def await_start(self, site: str, timeout_s: float) -> str:
-        """Why that site's application is not back in that time, if it is not. The pause is counted up to now."""
-        left = await self._jobs.await_start(site, self._programs & self._jobs.programs(site), timeout_s)
-        self._run.count_job_pause()
-        return f"No job of {', '.join(sorted(left))} has started at {site}." if left else ""
+        """Why that site's application is not back in that time, if it is not. The pause is counted until it was."""
+        order, programs = self._run.operation.order, self._programs
+        if isinstance(order, Switch) and order.accept_untried:
+            programs &= self._jobs.programs(site)
+        started = await self._jobs.await_start(site, programs, timeout_s)
+        left = programs.difference(started)
+        self._run.count_job_pause(max(started.values()) if started and not left else None)
+        return f"No job of {', '.join(sorted(left))} has started and stayed up at {site}." if left else ""

@@ -98,11 +98,11 @@ class Run:
         self.refresh()
         self._step_closed = True
 
-    def count_job_pause(self) -> None:
-        """The application has been down until now, if this switch has stopped its jobs."""
+    def count_job_pause(self, until: float | None = None) -> None:
+        """The application has been down until then, or until now, if this switch has stopped its jobs."""
         if self.jobs_stopped_at is not None:
-            operation = self.operation
-            operation.write_pause_seconds = max(operation.write_pause_seconds or 0, clock.now() - self.jobs_stopped_at)
+            operation, down_s = self.operation, (until or clock.now()) - self.jobs_stopped_at
+            operation.write_pause_seconds = max(operation.write_pause_seconds or 0, down_s)
 
     def touch(self) -> None:
         self.operation.revision += 1

@@ -40,6 +40,8 @@ class JobCheckIn(Call[bool]):
     """It has asked its job to stop, and starts none."""
     level: int = 1
     """Its release's. See `protocol/levels.py`."""
+    failed: bool = False
+    """Its job last ended unasked, and not with code 0."""
 
     @property
     def program(self) -> str:
