@@ -5,7 +5,7 @@ Pages speak of the code as it was then, and the [manual](../README.md#manual) of
 [glossary](../docs/concepts.md#glossary) and [the internals](../docs/development/internals.md#terms) have the terms. The folders hold the scripts and patches behind the figures.
 
 To see why the system has its shape, read the first four. [bugs/](bugs/README.md) has one page for each bug that the checks since 0.4.0 found: who found it,
-how it showed, its cause, the fix, its cost and its test. Those checks numbered theirs K1 to K245, the console's C1 to C12, and failed runs L1 to L6.
+how it showed, its cause, the fix, its cost and its test. Those checks numbered theirs K1 to K342, the console's C1 to C12, and failed runs L1 to L6.
 [unfinished/](unfinished/README.md) says what the latest fixes leave. The checks under Evidence found later faults, which have no number.
 
 ## The protocol
@@ -74,6 +74,10 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [failing-nodes](failing-nodes.md), [absent-cache](absent-cache.md), [starved-shard](starved-shard.md) | What one dead, frozen or slow node costs |
 | [quicker-takeovers](quicker-takeovers.md) | Three older faults that they showed |
 | [last-wrong-answers](last-wrong-answers.md) | Each known wrong answer of 0.7.0, with its fix or the attempt that failed |
+| [one-horizon](one-horizon.md) | One rule says what may be erased, and nothing is until a repair has ended. |
+| [one-rule-for-links](one-rule-for-links.md) | Reads, reports and repairs judge a link by one function. |
+| [whole-guests](whole-guests.md) | A guest is ready only on its own comparison, dated after the last thing that could spoil it. |
+| [slow-is-not-dead](slow-is-not-dead.md) | Work that grows with a backlog is judged by its progress, and not by a fixed timeout. |
 
 ## The stores
 
@@ -147,6 +151,7 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [jobs](jobs.md) | A job at the writer alone |
 | [holding-requests](holding-requests.md) | Holding requests at the balancer |
 | [cells-in-status](cells-in-status.md) | Each cell in `status`, and the action that would help |
+| [proving-plain](proving-plain.md) | Whatever is not proved free of the application's code runs as its table's owner, and how separate roles would replace that. |
 
 ## Speed
 

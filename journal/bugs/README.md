@@ -13,15 +13,19 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [Taking an authority out did not end the connections under it](stolen-certificate-keeps-connections.md)
 - [A stray cancellation ended a background loop for good](stray-cancellation-ends-a-loop.md)
 - [A killed guard's will was sometimes not carried out](ticket-voids-a-will.md)
+- [Puts failed between the replacing of a certificate and of its key](unused-channel-had-no-good-certificate.md)
 - [The test of the upgrade failed now and then, with another test's settings](upgrade-test-took-another-tests-settings.md)
 
 ## tests/adoption
 
+- [An abandoned copy or completion replaced a later put, or undid a later delete (K274)](abandoned-upload-replaced-a-later-write.md)
 - [An aborted upload took effect](aborted-upload-took-effect.md)
 - [Django took an absent file for a deleted one](absent-file-delete.md)
 - [`adopt` and `reconcile` waited for each other after a column was dropped](adopt-and-reconcile-wait-for-each-other.md)
 - [`adopt` drops an object's redirect](adopt-drops-redirects.md)
 - [K163: `adopt` erased a table that was left out](adopt-erases-a-left-out-table.md)
+- [`adopt` ignored an ACL that old code had withdrawn](adopt-ignored-a-withdrawn-acl.md)
+- [`adopt` neither followed nor named old code's delete of a file that the gateway had written](adopt-ignored-old-codes-delete.md)
 - [`adopt` dropped folder markers, and missed replaced headers](adopt-missed-markers-and-headers.md)
 - [`adopt` timed out on a busy table's lock](adopt-never-gets-its-lock.md)
 - [`adopt` reverted a row that a restored writer had taken](adopt-reverts-rows-written-after-a-restore.md)
@@ -68,6 +72,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A lost Django file that was then deleted kept its name taken](deleted-lost-name-unusable.md)
 - [As `pg_restore` began, the standby served rows whose deletes were acknowledged](deleted-row-served-during-pg-restore.md)
 - [DISCARD SEQUENCES hid a setval from a failover](discard-hides-a-setval.md)
+- [Django's `migrate` was refused at the standby that waited for it](django-checks-at-a-waiting-standby.md)
 - [A counter in Django's cache outlived a delete](django-counter-outlives-delete.md)
 - [The Django drill's `adopt` failed now and then](django-drill-failed-now-and-then.md)
 - [Two faults of the fixes to Django's storage](django-file-fixes-regressed.md)
@@ -75,6 +80,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [Django guessed from a statement's text whether it wrote](django-guessed-what-writes.md)
 - [Django ran a delete long after its client had given up](django-ran-abandoned-requests.md)
 - [A row named the file that its transaction had replaced](django-row-names-replaced-file.md)
+- [A refused Django request kept the rows of its other thread](django-thread-committed-apart.md)
 - [A `DELETE` that matched nothing in a `DO` block did not wait](do-block-delete-did-not-wait.md)
 - [A role with no grant could mark a table as a draft](drafts-by-any-role.md)
 - [`pg_restore --clean` always failed for a dump from before an adopted table was made](dump-from-before-a-table.md)
@@ -88,11 +94,13 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [The cache served an old row that a reader had stored with `add`](eviction-spared-an-added-entry.md)
 - [An exempt view that raised left the file that it had saved](exempt-view-leaves-file.md)
 - [`exists` cancelled another request's delete](exists-cancels-a-delete.md)
+- [`explain` denied a row that existed, if its table was spelled otherwise](explain-denied-a-row-of-an-unknown-table.md)
 - [A switch left an extension's data behind, and said that nothing was lost](extension-data-left-behind.md)
 - [A failed request removed a file that another request's row named](failed-request-removes-shared-file.md)
 - [A migration's step that failed at the standby was passed over](failed-step-passed-over.md)
 - [A failover during the change of a primary key brought deleted rows back](failover-during-a-new-primary-key.md)
 - [K165: a failover kept drafts in new tables and columns](failover-keeps-drafts.md)
+- [After a failover, two clients held one advisory lock](failover-left-advisory-locks.md)
 - [A failover lost an acknowledged setval](failover-lost-a-setval.md)
 - [A file that was on its way read as not found while a failover ran](file-404-during-a-failover.md)
 - [A file answered 404 just as it was repaired](file-404-during-repair.md)
@@ -114,8 +122,11 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [An interrupted commit was taken for refused](interrupted-commit-taken-for-refused.md)
 - [A cut-off site said that a lost key was not lost](is-lost-without-lease.md)
 - [The test of a jammed cache raced the gateway's check-in](jammed-cache-test-raced.md)
+- [No delete voided what Django had read before `reading()` and cached inside it](job-cached-what-it-had-read-before.md)
 - [A job's repeated delete was undone by a failover](job-delete-undone.md)
+- [Inside `reading()`, Django's cache served rows that had been deleted since the job began](job-kept-its-first-view.md)
 - [A job's `atomic` block was refused after it had committed](job-refused-after-its-commit.md)
+- [A job was served a deleted row that it had cached with `add`](job-was-served-a-row-that-it-had-added.md)
 - [K109. A sequence with a cache handed a number out twice](k109-cached-sequence.md)
 - [K46. After a lost database, `adopt` deleted the adopted files](k46-adopt-deletes-files-after-lost-database.md)
 - [K47: a transaction that began at the standby committed after a switch](k47-begun-at-the-standby.md)
@@ -157,14 +168,18 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [K169: `lastval()` named another row](lastval-names-another-row.md)
 - [A late delete of a lost file removed its replacement](late-delete-of-a-lost-file.md)
 - [A file that was saved as its request ended made every switch abort](late-save-blocks-switches.md)
+- [A thread that outlasted its refused request still committed its rows](late-thread-committed-after-a-refusal.md)
 - [A table that was left out of `adopt.tables` got a clean bill](left-out-table-gets-clean-bill.md)
 - [An idle transaction kept a restored writer from taking writes](locked-rows-hold-up-a-restored-writer.md)
 - [A lost reply to COMMIT was answered with 503](lost-commit-reply-503.md)
+- [`migrate` could not be run again after it had failed at the writer](migrate-could-not-run-again.md)
 - [A migration's step that called the guard took effect twice](migration-step-calls-the-guard-twice.md)
 - [The rejoin took a missed delete for an edit, and split a transaction of deletes](missed-delete-taken-for-an-edit.md)
 - [The rejoin took a key that had passed to another row for an edit](missed-update-reuses-a-key.md)
 - [A move between the two sites' `migrate` changed the rows twice, or never let the migration run](move-between-migrates.md)
 - [A named SET CONSTRAINTS did not hold for work that deferred triggers queued](named-constraints-forgotten.md)
+- [A new scribe between a migration's two runs made the second undo edits](new-scribe-taken-for-a-new-writer.md)
+- [A 304 lacked `Cache-Control` and `Expires`](not-modified-lacked-cache-control.md)
 - [K168: no command named views, sequences and large objects that stay behind](nothing-names-what-stays-behind.md)
 - [K161: `adopt --observe` stopped every write on a hardened database](observe-refused-writes-on-a-hardened-database.md)
 - [`adopt --observe` was silent about writes that adoption would refuse](observing-missed-refusals.md)
@@ -177,6 +192,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [Another role's overload ran as a table's owner](overload-ran-as-the-owner.md)
 - [An application's own pool could read from a deposed primary](own-pool-reads-a-deposed-primary.md)
 - [K153: a table owner's code ran as the harness](owners-code-ran-as-the-harness.md)
+- [At REPEATABLE READ, the standby showed deleted rows](parse-took-the-snapshot-unchecked.md)
 - [A completion had no `Location`, and `partNumber` was refused](parts-had-no-location.md)
 - [Placing rows deadlocked a migration of several tables at the standby](placing-deadlocks-a-migration.md)
 - [Plain SQL that a new writer runs after a failover converts some rows twice](plain-sql-after-a-failover.md)
@@ -193,6 +209,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A refill forgot an unfinished replacement](refill-forgets-a-replacement.md)
 - [A refused `adopt` had fenced the tables](refused-adopt-had-fenced.md)
 - [A copy took effect after its resend was refused](refused-copy-takes-effect.md)
+- [A request that committed nothing and answered 409 kept its upload](refused-duplicate-kept-its-upload.md)
 - [A refused replacement's bytes stayed under their staged name](refused-replacement-stays-staged.md)
 - [`rejoin` brought back a replaced file](rejoin-revives-replaced-file.md)
 - [A rejoin brought back a row whose `DELETE` had matched nothing](rejoin-undoes-a-delete-that-matched-nothing.md)
@@ -203,6 +220,9 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [`adopt --remove` before the first `adopt` wrote nothing back](remove-before-adopt.md)
 - [`adopt --remove` changed headers that are not ASCII](remove-encodes-headers.md)
 - [After a failover, a renamed column was served with its old value](renamed-column-served-an-old-value.md)
+- [Opening a model's file twice read the web server's own disk](reopened-file-read-the-disk.md)
+- [A rejoin deleted a file, and the application's cache went on serving it](repair-left-files-in-the-applications-cache.md)
+- [A rejoin deleted a row, and the application's cache went on serving it](repair-left-rows-in-the-applications-cache.md)
 - [A repair turned `Last-Modified` back](repair-turned-the-date-back.md)
 - [A restored Django file could never be saved under its name again](repaired-file-name-unusable.md)
 - [A DELETE that matched nothing was not acknowledged as a delete](repeated-row-delete.md)
@@ -226,10 +246,12 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A restored database kept an earlier release's functions for its adopted tables](restored-tables-schema-not-upgraded.md)
 - [A restored writer converted a rewritten column twice](restored-writer-converts-twice.md)
 - [A retry was told of a commit that a failover then undid](retry-is-told-of-an-unsafe-commit.md)
+- [The standby showed a deleted row whose transaction used its key again](reused-key-hid-its-delete.md)
 - [A switch went to a site where the application could not log in, and was refused for a stranger](role-cannot-log-in.md)
 - [A switch went to a site where a role had other rights](roles-that-differ.md)
 - [A rollback took its count back from a number that never had it](rollback-miscounts-a-cached-number.md)
 - [`adopt --remove` overwrote an object that old code had rolled back](rolled-back-object-overwritten.md)
+- [A standby on PostgreSQL 16 acknowledged a routine's commit](routine-committed-at-an-older-standby.md)
 - [A function's `DELETE` that matched nothing passed for a read](routine-s-delete-passes-for-a-read.md)
 - [A row written between two sites' migrations was wrong at the second](rows-between-two-migrations.md)
 - [After an incomplete failover, no S3 client could overwrite a file](s3-first-tries-were-doubted.md)
@@ -240,6 +262,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A migration's second run changed files](second-run-of-a-migration-changes-files.md)
 - [A migration's second run passed over the rows that were written since the first](second-run-skips-later-rows.md)
 - [K170: invoice numbers and negative ids repeated after a switch](sequences-guessed-from-text.md)
+- [A storage signed URLs that nothing checked](signed-url-of-a-public-kind.md)
 - [K179: sound transactions were refused as bypassing the guard](sound-transactions-get-42501.md)
 - [Raw SQL that began with SET counted as neither a read nor a write](sql-after-set-is-unseen.md)
 - [A psycopg connection with the encoding `SQL_ASCII` could commit nothing](sql-ascii-commits-refused.md)
@@ -252,6 +275,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [K182: the standby ended every try of a data migration](standby-kills-a-migration.md)
 - [A migration that replaces a column was applied twice at the standby](standby-migration-runs-twice.md)
 - [`--keep stranded` wrote a row in the units from before a migration](stranded-row-in-old-units.md)
+- [An unsigned read showed that a lost private file had a name, and a put could forge an ACL](strangers-learned-of-lost-private-files.md)
 - [A write through Django's cursor.stream was silently lost](streamed-write-was-lost.md)
 - [K167: a logical subscription wrote past the fence](subscription-wrote-past-the-fence.md)
 - [A planned switch cut off slow `on_commit` work](switch-cuts-off-on-commit-work.md)
@@ -262,6 +286,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A switch said that a newly adopted table had stayed behind](switch-names-an-adopted-table.md)
 - [A switch went to a site whose cache could not be emptied](switch-to-a-dead-cache.md)
 - [Under ASGI, a task that outlived its view could not use the ORM](task-dies-with-its-view.md)
+- [A Django page was served, and cached, without its lost file](template-swallowed-a-missing-file.md)
 - [A check that names a tenant stalled the standby, and a failover](tenants-stall-the-standby.md)
 - [A view's thread deleted files after the view had rolled back without raising](thread-deletes-after-set-rollback.md)
 - [A file deleted in a thread pool outlived its request's rollback](thread-pool-file-delete.md)
@@ -279,6 +304,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 ## tests/api
 
 - [The API answered 503 to a switch that went on](api-refuses-a-running-order.md)
+- [An armed failover was said to be an operator's order (K340)](armed-failover-was-called-an-order.md)
 - [C1. The console said "Writes are down" while the writer was serving](c01-writes-are-down-while-served.md)
 - [C2. The console said that a site writes when its last web process was dead](c02-no-web-process.md)
 - [C3. A report did not warn of an earlier report's conflict](c03-earlier-conflict-unmentioned.md)
@@ -293,14 +319,20 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [C12. An exported CSV would be misread by a spreadsheet](c12-csv-in-a-spreadsheet.md)
 - [`conflicts show` called two writes the same though their data differed](conflict-hides-its-data.md)
 - [A conflict showed a delete as an empty file, and a creation as deleted](conflict-shows-absence-wrongly.md)
+- [A console could freeze, and show a dead writer as healthy (K339)](console-froze-on-old-figures.md)
 - [The console's confirmation to give up held in any epoch](console-gives-up-in-another-epoch.md)
 - [The console hid what it did not know, and offered what would be refused](console-hid-what-it-did-not-know.md)
+- [The console overlooked a retired place (K341)](console-overlooked-retired-places.md)
 - [Five slips of the console](console-slips.md)
+- [An empty key got 500 (K337)](empty-key-crashed-the-api.md)
+- [An export to a full disk exited 120, and a log had lines that were not JSON (K338)](full-disk-and-warnings-broke-the-output.md)
 - [An open Give up dialog discarded a site that had come back](give-up-dialog-misses-the-return.md)
 - [`report` and `explain` gave incomplete answers that looked whole](incomplete-answers-look-whole.md)
 - [The old site said that no failover had run](old-site-reports-no-failover.md)
 - [One frozen shard takes the whole report away (open)](one-shard-takes-the-report-away.md)
 - [Plain `report` hid damage and what was given up](plain-report-shows-the-wrong-one.md)
+- [A refused arming lost its form (K342)](refused-arming-lost-its-form.md)
+- [The report of a rejoin's or a give-up's id was empty and "complete"](report-of-a-rejoin-was-empty-and-complete.md)
 - [One silent shard took the whole report away](silent-shard-takes-the-report-away.md)
 - [A report that was stopped and continued dropped lines](stopped-report-drops-lines.md)
 - [K159: a token was written to the controller's log](token-in-the-controllers-log.md)
@@ -309,11 +341,15 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 
 ## tests/cli
 
+- [A new authority from another tool stopped both sites (K329)](another-tools-authority-stopped-the-site.md)
 - [`check` passed settings that nobody had loaded](check-overlooks-settings.md)
 - [The replica method erased the old copy when told not to](clone-takes-false-for-yes.md)
 - [`check`, `status` and a dry run gave wrong advice](commands-give-wrong-advice.md)
+- [The daily rehearsal never passed behind a gateway (K333)](daily-rehearsal-never-passed.md)
 - [A `pause` hook took effect after `resume`](hook-outlives-its-controller.md)
 - [Hooks and jobs inherited their parent's secrets](hooks-inherit-secrets.md)
+- [The generated Prometheus scraped no HTTP guard (K335)](http-guards-were-never-scraped.md)
+- [`init` accepted inventories that cannot work (K334)](init-accepted-what-cannot-work.md)
 - [A list of PostgreSQL hosts with an IPv6 address was refused](ipv6-in-a-list-of-hosts.md)
 - [A job ran at both sites while its warden was frozen](job-outlives-a-frozen-warden.md)
 - [A job's children ran at both sites](jobs-children-outlive-the-warden.md)
@@ -321,6 +357,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [K96: `check` missed the standby's broken hook, and the certificate in use](k96-check-misses-hook-and-certificate.md)
 - [K98: renaming a controller with an unfinished operation broke `status`](k98-renamed-controller.md)
 - [K99: a password in a `rows` URL was accepted](k99-password-in-rows-url.md)
+- [Replacing the authority certified the stolen key again (K328)](new-authority-certified-the-stolen-key.md)
 - [No alert fired for a site that was left rejoining](no-alert-while-rejoining.md)
 - [A placeholder became the operator's token](placeholder-became-the-token.md)
 - [`conflicts resolve --all` discarded conflicts that its prompt had not counted](resolve-all-exceeds-its-confirmation.md)
@@ -339,6 +376,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [With the blob store down, the balancer sent page edits in a circle (K110)](bucket-outage-behind-balancer.md)
 - [Behind the standby's balancer, editors could not see their own writes](editors-miss-own-writes.md)
 - [One overtaken write undid the hold](overtaken-write-undid-the-hold.md)
+- [Behind haproxy-gateway.cfg, the standby's cache served deleted pages](standbys-cache-served-through-the-balancer.md)
 
 ## tests/gateway
 
@@ -346,6 +384,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A Flush sent a success ahead of its commit's refusal](flush-sent-a-success-before-a-refusal.md)
 - [The gateway left its clients waiting for a deposed primary](gateway-hangs-on-a-deposed-primary.md)
 - [K177: a commit that was kept got 57P01](kept-commit-gets-57P01.md)
+- [Go's lib/pq was told "refused" of a write that stood](lib-pq-resent-an-unknown-commit.md)
 - [A new gateway session read a deleted row from a deposed primary](new-session-reaches-a-deposed-primary.md)
 - [K176: a refused insert was first told that it was complete](refused-insert-told-complete.md)
 - [A password that had been replaced still opened the application's cache](replaced-password-opened-the-cache.md)
@@ -365,7 +404,9 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 
 ## tests/journal
 
+- [Carried pages wait on a full link (open)](carried-pages-wait-on-a-full-link.md)
 - [Keepers never noticed a damaged parcel](damaged-parcel-unnoticed.md)
+- [A failover had the witness read its parcels hundreds of times](failover-reread-every-parcel-file.md)
 - [K54: one large transaction stopped the journal's collection for good](k54-journal-never-collected.md)
 - [0.6.1 would have opened a journal that it cannot read rightly](old-release-opened-the-new-journal.md)
 
@@ -375,6 +416,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 
 ## tests/lab
 
+- [A database whose disk hung was not replaced](hung-disk-was-not-replaced.md)
 - [The judge called planted losses false alarms](judge-called-planted-losses-false.md)
 - [`bench scale` took an honest "unknown" for a failure](switch-to-a-site-with-no-database.md)
 - [A database node led from an old disk (K107)](watcher-promotes-old-disk.md)
@@ -395,6 +437,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 
 - [Django processes of 0.3.0 and of a later release kept separate caches](cache-split-by-an-upgrade.md)
 - [A failover loses the transactions of an application that still runs 0.3.0 (open)](commits-of-0.3.0-in-mid-upgrade.md)
+- [`install FOLDER` made an image that could not start (K336)](installed-image-could-not-start.md)
 - [An order that came before the schema's upgrade was refused, for a wrong reason](order-before-the-upgrade.md)
 - [An audit after an upgrade found one stray body](orphan-after-an-upgrade.md)
 - [Watermarks stood still between the upgrade of the auditors and that of the scribes](upgrade-freezes-watermarks.md)
@@ -406,12 +449,14 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A file that was gone at both sites was filed where no command showed it](k16-damage-out-of-sight.md)
 - [After a switch, a stranded write was dropped for the other site's](move-hides-a-rival.md)
 - [Shards were counted from 1 in some messages and from 0 in others](shards-counted-two-ways.md)
+- [Two holders of one seat could go on alone in the same epoch](two-holders-shared-blind-epochs.md)
 
 ## tests/readiness
 
 - [`check` passed, or advised, what stops the site](check-advised-what-stops-the-site.md)
 - [K97: replacing the authority cut running processes off from their stores](k97-new-authority-stops-stores.md)
 - [Going on from a copy of the standby's backup gave the deployment a new id](one-backup-for-both-sites.md)
+- [A token that was replaced by the inventory's steps went on working (K327)](replaced-token-kept-working.md)
 - [A backup from between two returns to the same backups was believed](same-backups-draw-the-same-epoch.md)
 - [A switch believed an earlier look at its new site](switch-believes-an-old-look.md)
 - [A bucket was refused after a sync had overwritten its record of its owner](sync-overwrites-a-buckets-owner.md)
@@ -421,11 +466,20 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 
 - [A controller that answered was trusted to know, and a silent one to have stopped](a-controller-that-answers-may-know-nothing.md)
 - [A hold and a fence together outlasted the allowed pause](a-hold-and-a-fence-outlast-the-pause.md)
+- [`abort` crashed on a switch to a site that had lost its seat](abort-met-a-site-with-no-seat.md)
 - [`abort` said that it had ended a switch that went ahead](abort-outrun-by-its-switch.md)
 - [A write that never committed was listed as lost](applied-write-listed-as-lost.md)
 - [An armed failover ended at one failed save](armed-failover-ended-at-a-failed-save.md)
+- [An armed failover wrote before its `before` hook, or skipped it](armed-failover-wrote-before-its-hook.md)
+- [The prescribed audit left the guest without a row](audit-left-the-guest-without-a-row.md)
+- [The restart of one auditor made uploads bare, or had them refused](auditor-restart-made-uploads-bare.md)
 - [The auditors can starve a store that is barely enough (open)](auditors-starve-a-weak-store.md)
+- [`status` advised `--accept-backup` though the old site had a whole copy](backup-accepted-beside-a-whole-copy.md)
+- [A bucket that was restored to before a repair passed for whole](backup-from-an-emergency-passed-for-whole.md)
 - [A rejoin did not put back the body beneath a lost write that stayed open](body-beneath-an-open-loss.md)
+- [A standby whose bucket refused deletes was said to take no write](bucket-that-refuses-deletes.md)
+- [A burst on a thin link stopped writes for good](burst-on-a-thin-link.md)
+- [A cache served a key's older version after the rejoin had listed its loss](cache-outlived-an-unseen-loss.md)
 - [A commit that was cancelled during `COMMIT` stalled its site's others](cancelled-commit-stalls-the-others.md)
 - [A cancelled commit held up the others](cancelled-commit-stalls.md)
 - [A carried file was lost if its key's next parcel was late](carried-file-lost-beneath-a-late-parcel.md)
@@ -446,7 +500,9 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [After each site had gone on in turn, a delete stood at one site only](delete-stands-at-one-site.md)
 - [Deleted keys' bodies stayed after the writer's database was wiped](deleted-bodies-after-a-wipe.md)
 - [A report listed a write that its own site had deleted](deleted-write-listed-after-a-wipe.md)
+- [With the writer's auditors down, 100,000 deletes stopped all its reads and writes](deletes-without-auditors-stopped-the-writer.md)
 - [A deposed guard acknowledged puts that an armed failover had not counted](deposed-guard-acknowledges-past-the-consent.md)
+- [`disarm` was done, and the failover was armed afterwards](disarm-left-an-arming.md)
 - [A disputed key read as "not found" during a rejoin](disputed-key-read-as-not-found.md)
 - [A repair's write that never committed replaced a lost edit](doomed-write-replaced-a-lost-edit.md)
 - [A doubted row held up its acknowledged change](doubted-row-holds-up-its-change.md)
@@ -460,20 +516,26 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [Just after a switch, a client did not see its own write](editor-misses-own-write-after-a-switch.md)
 - [Puts that never committed stayed open, since an emptied keeper did not vote yet](emptied-keeper-not-heard.md)
 - [The test of the guard's eviction passed by luck](eviction-test-passed-by-luck.md)
+- [A failover applied an abandoned delete to its client's later put (K275)](failover-applied-an-abandoned-delete.md)
 - [Puts that never committed stay open, since a failover asks only once for their parcels](failover-asks-once-for-a-parcel.md)
 - [A failover whose controller had died took effect in the middle of a rejoin](failover-back-waits-for-the-rejoin.md)
 - [A failover whose scribe restarted as it sealed was taken up by nobody](failover-dropped-by-its-scribe.md)
 - [A failover dropped a write that a restore had lost, as replaced](failover-moots-a-restored-write.md)
+- [A failover took no write until every carried body had crossed twice](failover-waited-for-every-body.md)
 - [`status` said that a failover to a fenced site would lose nothing](fenced-site-is-said-to-risk-nothing.md)
 - [A starting process put its cache entries on the spare node](filling-chose-the-spare-cache-node.md)
+- [`upgrade --finish` shut out a guard that was running](finish-shut-out-a-running-guard.md)
 - [A report listed a write as lost that a later one had replaced](follower-lists-a-loss-too-early.md)
 - [A copied keeper that had been forced to vote was believed from then on](forced-copy-of-a-keeper-is-believed.md)
+- [A short freeze of the witness stopped an armed failover for good](frozen-witness-stopped-an-armed-failover.md)
 - [A full copy chased a growing table for ever](full-copy-chases-a-growing-table.md)
 - [A full copy dropped a stranded write before it had brought the replay](full-copy-drops-a-replayed-write-early.md)
 - [A full copy revived a loss that had ended](full-copy-revived-an-ended-loss.md)
 - [A full copy of rows began again at every restart](full-copy-starts-again.md)
 - [A full copy took a write that a takeover then undid](full-copy-takes-an-undone-write.md)
+- [A give-up at a rebuilt site removed a file whose earlier revision the standby had](give-up-at-a-rebuilt-site-removed-a-file.md)
 - [A give-up removed a key whose newer write was about to be replayed](give-up-beats-a-replay.md)
+- [A give-up while one of the writer's stores was down discarded what would refill it](give-up-discarded-what-would-refill-a-store.md)
 - [Words about a give-up were untrue](give-up-names-no-loss.md)
 - [A give-up that was taken over could abandon a standby, at any later time](give-up-never-lapses.md)
 - [A key that was given up with nothing left had no tombstone](given-up-key-has-no-tombstone.md)
@@ -481,7 +543,12 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A site that took over after it was given up on lacked a key for good](given-up-site-lacks-an-earlier-revision.md)
 - [The simulator took a given-up write for one that was kept](given-up-write-counted-as-kept.md)
 - [A removal that could never commit deleted an acknowledged upload](guessed-removal-deleted-an-upload.md)
+- [A guest took a seat without the bodies that a lost write had covered](guest-lacked-an-uncovered-body.md)
+- [A guest was never ready after a failover that listed a dangling file](guest-never-ready-after-a-failover.md)
 - [A database without the sealing key served half a transaction](half-a-transaction-without-the-key.md)
+- [A switch's hold locked the limiter shut](held-writes-locked-the-limiter.md)
+- [Keepers that filled during a hold could never be freed](hold-filled-the-keepers-for-good.md)
+- [A failover was done, and its `after` hook was never told the writer](hook-was-never-told-the-writer.md)
 - [A failover's hooks took it past five minutes](hooks-outlast-a-failover.md)
 - [An incomplete failover let a failed delete remove an acknowledged put](incomplete-failover-deletes-an-early-put.md)
 - [An incomplete failover dropped puts whose parcels it held](incomplete-failover-drops-parcels.md)
@@ -535,6 +602,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [K92: a failover whose controller restarted in a `before` hook never happened](k92-failover-dropped-in-before-hook.md)
 - [K93: a repeated failover exited 0, though the site took no write](k93-repeated-failover-says-done.md)
 - [A keeper that went back with its database was believed](keeper-and-database-go-back.md)
+- [A replaced keeper voted, and `check` passed, before it had any parcel](keeper-voted-without-its-parcels.md)
 - [The keys at risk left out pages that were copied long ago](keys-at-risk-omit-old-pages.md)
 - [The keys at risk left out the pages that list one](keys-at-risk-omit-pages.md)
 - [The check of a restarted database took minutes under load](l1-check-of-restarted-database-takes-minutes.md)
@@ -560,12 +628,16 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A failover's loss was listed again as damage](loss-listed-again-after-a-restore.md)
 - [A row that the new writer held was listed as lost, or set aside](lost-before-the-journal-said-so.md)
 - [A `--keep stranded` that a failover had lost could not be made again](lost-choice-cannot-be-repeated.md)
+- [A lost guest blocked a switch, and made an armed failover decline](lost-guest-blocked-every-move.md)
+- [With no witness, a lost guest stopped both sites and became their witness](lost-guest-stopped-two-sites.md)
 - [A lost key was served as its older version](lost-key-served-as-older.md)
 - [A lost put that an earlier release had acknowledged read as its older version](lost-put-of-an-earlier-release-reads-as-older.md)
 - [A lost replay undid deletes and overwrote edits](lost-replay-undid-deletes.md)
 - [A lost rollback was replayed over a whole file](lost-rollback-overwrote-a-whole-file.md)
 - [A restored writer never finished listing 110,000 lost rows](many-absent-rows-never-listed.md)
+- [A marked read got an old version from a deposed writer](marked-read-lagged-at-the-old-writer.md)
 - [A named put that was given up ended as replaced](named-put-ended-as-replaced.md)
+- [A switch to a new site left an adopted bucket behind](new-site-left-an-adopted-bucket-behind.md)
 - [After an upgrade from 0.3.0 in an emergency, no transaction committed](no-first-key-beside-a-fenced-site.md)
 - [A switch with a short pause stayed at a site that cannot write](no-way-back-after-a-short-pause.md)
 - [While a site wrote alone, `status` called no transaction at risk](nothing-at-risk-while-alone.md)
@@ -573,18 +645,24 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A repair at the old site closed a failover's finding, and the stranded write was dropped](old-site-ends-the-failovers-findings.md)
 - [The old site's unfinished puts stopped the new writer](old-sites-puts-swamp-the-keepers.md)
 - [A failover to an old standby made conflicts of ordinary history](old-standby-invents-conflicts.md)
+- [One auditor's full disk stopped the copying of large files, and `check` passed](one-auditors-full-disk-stopped-the-copying.md)
 - [One parcel that no keeper had stopped the refill of all the others](one-missing-parcel-stops-a-refill.md)
+- [One timeout of one database failed a rejoin](one-timeout-failed-a-rejoin.md)
 - [An overruled choice left a page unavailable](overruled-choice-left-a-page-down.md)
 - [What a resend had overwritten was left out, or was a conflict for nothing](overwritten-write-misreported.md)
 - [After an incomplete failover, Django could not finish a file's delete](own-delete-taken-for-resend.md)
 - [A page saved after a failover was served without its lost file](page-lists-lost-file.md)
 - [A page was served while its file was lost](page-outlives-the-notice-of-its-file.md)
+- [A page that was saved before its file was served while that file was lost](page-saved-before-its-file-was-never-checked.md)
 - [A page was served while its file's newest write was lost](page-served-while-its-file-is-lost.md)
+- [A page was served while its replaced file had lost its body](page-served-while-its-replaced-file-lacked-its-body.md)
 - [A standby fetched the same parcels again and again](parcels-fetched-again-and-again.md)
 - [The reported pause left out part of a hold](pause-left-out-part-of-a-hold.md)
 - [The finding of a presumed write that had been replayed never ended](presumed-replay-never-ends.md)
 - [A replay that never committed was taken for done](presumed-replay-taken-for-done.md)
+- [Behind a proxy that hides a hang-up, an abandoned put replaces a later one (K276, open)](proxy-hides-a-hang-up.md)
 - [A put that was abandoned during a refill was listed as maybe lost](put-abandoned-during-a-refill.md)
+- [Reads of one lost, much-edited page swamped the survivor](reads-of-a-lost-busy-page-swamped-the-survivor.md)
 - [After a power cut, puts that never committed needed `--give-up-on`](rebooted-keepers-need-a-give-up.md)
 - [A rebuilt site was ready before it had the conflicts](rebuilt-site-lacks-conflicts.md)
 - [`reconcile` turned a lost edit into a conflict with no rival](reconcile-makes-a-rival.md)
@@ -597,13 +675,17 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A resend got 412, and the rejoin then made that write current](refused-resend-is-replayed.md)
 - [A resend got 412, and its write was served later](refused-resend-was-served-later.md)
 - [`rejoin` was `done` before the old site had the replays](rejoin-done-before-the-replays.md)
+- [A rejoin gave one user's row another user's file](rejoin-gave-a-row-another-users-file.md)
+- [A rejoin replayed a transaction's files and left out its rows](rejoin-parted-rows-from-their-files.md)
 - [The rejoin put a deleted row back at both sites](rejoin-puts-a-deleted-row-back.md)
 - [A rejoined site answered 404 for old keys until they were replayed](rejoin-sets-aside-a-whole-history.md)
+- [A rejoin tried each missed row that could not be added](rejoin-tried-each-row-that-could-not-be-added.md)
 - [A standby that renders waited for a row that would never come](rendering-waits-for-ever.md)
 - [The repair's own puts went bare](repairs-went-bare.md)
 - [Django's replacement of a small file was not carried](replaced-small-file-goes-bare.md)
 - [`rejoin` overruled the last choice on a conflict](replay-overrules-a-choice.md)
 - [A report that was asked for too early said that nothing was lost](report-asked-too-early.md)
+- [The report called a page repaired while both sites answered 503](report-called-a-waiting-page-repaired.md)
 - [A failover's report waited for an opening that had been voided](report-waits-for-a-void-opening.md)
 - [No fix: without a second place, a report cannot be complete](report-without-two-places.md)
 - [After a failover, a resent upload was acknowledged and stored nothing](resend-acknowledged-without-its-body.md)
@@ -612,11 +694,14 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [The resend of an upload that a give-up had passed over was acknowledged](resend-beneath-a-given-up-write.md)
 - [After a failover that lost a give-up, a resend of an earlier upload was acknowledged](resend-beneath-a-lost-give-up.md)
 - [The resend of a put beneath a replayed one got 412](resend-beneath-a-replay-is-refused.md)
+- [After `--accept-backup` for old databases, a resend undid an acknowledged delete](resend-from-a-backups-gap.md)
+- [The resend of a bare put said that it was not bare, and every delete said that it was](resend-of-a-bare-put-was-not-bare.md)
 - [The resend of a put that took effect got 412](resend-of-a-replaced-put-gets-412.md)
 - [The resend of a given-up upload overwrote a later edit that a failover had lost](resend-overwrites-lost-edit.md)
 - [A resend was acknowledged, and then given up](resend-races-a-give-up.md)
 - [A lost put was called given up, though its resend had succeeded](resent-put-is-given-up.md)
 - [A restart that was announced twice gave a false alarm](restart-announced-twice.md)
+- [Two restarted keepers and a frozen one held up a switch's abort (not fixed)](restarted-keepers-hold-up-an-abort.md)
 - [A restore forgot the deletes and the requests of a voided history](restore-forgot-a-voided-history.md)
 - [A switch fenced a database that had gone backwards while it waited](restore-while-a-switch-waits.md)
 - [A report stayed complete after a restore had taken one shard's lines](restored-shard-shortens-a-report.md)
@@ -625,8 +710,10 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A restored writer listed a failover's loss again as damage](restored-writer-listed-a-loss-twice.md)
 - [Requests stayed held](resume-never-runs.md)
 - [A `place replace` that had shared the seat ended as `refused`](resumed-trade-says-nothing-changed.md)
+- [A cell's comparison could stand still while the others were being retried](retried-comparison-stood-still.md)
 - [The retry of a refused put with no condition got 412](retry-of-a-refused-put-gets-412.md)
 - [A retry that matched no row was acknowledged, and the row came back](retry-that-matches-no-row.md)
+- [A witness that returned after a lone failover erased the only copy of carried puts](returning-witness-erased-the-only-copy.md)
 - [An idempotency key that was used again for other bytes spoiled an older revision](reused-idempotency-key-spoils-a-revision.md)
 - [A rival site's database was taken for restored at its rejoin](rewound-rival-looked-restored.md)
 - [A rejoined rival lacked writes that the journal had collected](rival-misses-collected-writes.md)
@@ -635,10 +722,13 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A give-up left a key at a revision that could not be served](rollback-lists-a-lost-write.md)
 - [A restored standby served one row of a transaction without the others](row-copied-ahead-of-its-transaction.md)
 - [S3 acknowledged a delete that the guard had refused](s3-acknowledged-a-refused-delete.md)
+- [A scribe that could not reach its database kept office](scribe-without-its-database-kept-office.md)
 - [A body that only the keepers had waited for `reconcile`](scrubber-reads-no-parcels.md)
 - [At a round trip of 1 s, the writer's gateway refused every connection](second-of-round-trip-closes-the-gateway.md)
 - [A writer that was seeded from the standby never took writes again](seeded-writer-stays-closed.md)
 - [A shard that was backed up before the others stayed behind for good](shards-backed-up-in-turn.md)
+- [One slow auditor made a sound store go backwards](slow-auditor-made-a-store-go-backwards.md)
+- [Under a slow clock, `If-Modified-Since` got 304 for replaced and deleted bytes](slow-clock-kept-old-bytes-in-caches.md)
 - [A slow write that listed a file was refused](slow-write-with-links-refused.md)
 - [A sound database was taken to have gone backwards](sound-database-distrusted-after-a-switch.md)
 - [A first start with a spare place listed never opened an epoch, and nothing said why](spares-stop-the-first-start-unexplained.md)
@@ -650,68 +740,105 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A failover was dropped if its scribe and controller both restarted](successor-drops-a-failover.md)
 - [A switch whose new site loses its database cannot go back (no fix is possible)](switch-cannot-hand-back.md)
 - [A switch opened on a body store that had been restored during a short outage](switch-opens-after-a-short-outage.md)
+- [A switch stopped a website under `run` for its whole drain](switch-stopped-the-website-for-its-drain.md)
+- [A move was done to a site that could not serve](switch-went-to-a-site-with-no-application.md)
 - [A third failover listed a write that the first had found moot](third-failover-lists-a-moot-loss.md)
 - [New transactions kept a restarted shard closed](transactions-keep-a-restarted-shard-closed.md)
+- [Two cache nodes that were emptied in turn made a cell check every held page singly](two-emptied-caches-made-a-cell-shed-reads.md)
 - [A rebuilt site and a new witness never voted](two-empty-keepers-never-vote.md)
-- [A delete that never committed let a page be served without its file](undecided-delete-excused-a-lost-file.md)
+- [A delete with no outcome let a page be served while its file was lost](undecided-delete-excused-a-lost-file.md)
 - [The line of an interrupted rollback said that a later write had replaced it](unrecorded-rollback-ends-as-replaced.md)
 - [A failover applied a refused delete](untried-delete-refused-early.md)
+- [On a full link, uploads timed out and never went bare](uploads-timed-out-on-a-full-link.md)
 - [A voided failover's doubts came back as damage](voided-doubts-return-as-damage.md)
 - [Puts to a waiting shard stalled the other shards' writes](waiting-shard-stalls-the-others.md)
 - [An older switch undid the newest](waiting-switches-lose-their-order.md)
+- [A switch that had to go back left writes down until an operator acted](way-back-needed-an-operator.md)
 - [A wiped writer and a site that had written alone waited for each other](wiped-writer-and-lone-site-wait-for-each-other.md)
 - [A write whose client had hung up replaced that client's next one](write-outlasted-its-client.md)
 - [After a restore, `rejoin` dropped a stranded write for one that had never seen it](write-replaced-across-a-restore.md)
+- [`place replace` missed a wrong password for the guest's stores](writer-could-not-log-in-to-its-new-standby.md)
+- [The writer's repair of its own file made a guest ready without it](writers-repair-made-a-guest-ready.md)
 
 ## tests/stores
 
+- [A bucket's replaced key was only half loaded](bucket-key-was-half-loaded.md)
 - [A cache node that was saved by hand came back with evicted entries](cache-saved-by-hand.md)
 - [A cancelled listing broke an auditor's S3 client for good](cancelled-listing-poisons-the-client.md)
+- [Any table's owner ran code as the harness, through `capture`](capture-read-a-callers-view.md)
 - [Only the first address of a Cassandra host's name was tried](cassandra-first-address-only.md)
+- [`check` failed for good after a move was taken back](check-failed-after-going-back.md)
 - [`check` passed a cache node that could not be reset](check-passed-a-cache-that-denies-a-reset.md)
 - [`check` passed a cache that saves deleted bytes to disk](check-passed-a-cache-that-saves.md)
 - [`check` passed while a schema's upgrade kept failing](check-passes-a-failed-upgrade.md)
+- [Four kinds of an owner's code were not seen as code](code-that-was-not-seen.md)
 - [A database that was rolled back with its memory could go unnoticed](database-rolled-back-with-its-memory.md)
+- [With the triggers disabled, a `TRUNCATE` or an old snapshot's delete came back](deletes-past-disabled-triggers.md)
 - [`check` did not name a dropped publication](dropped-publication-unnamed.md)
 - [A dump from before an upgrade left a site that looked ready, and could not take over](dump-from-before-an-upgrade.md)
 - [Leaving a deposed primary could raise an error that nothing retried](ended-connection-raises-a-bug.md)
 - [Each repair read every finding that had ever ended](ended-findings-slow-repairs.md)
+- [Equal tables were refused between PostgreSQL 16 and 18](equal-tables-between-versions.md)
 - [A process never exited if Cassandra's driver was connecting](exit-while-cassandra-connects.md)
 - [Over a long link, the other site's database never answered a first call](far-database-never-answers.md)
 - [Adoption's first install could deadlock with the harness](first-install-deadlocked.md)
 - [A folder marker made a scan endless (K116)](folder-marker-endless-scan.md)
+- [Three tries that a frozen standby outlasted listed sound rows as not fitting](frozen-standby-listed-sound-rows.md)
 - [Writes got 504 after a firewall had dropped idle connections (K112)](idle-connections-dropped.md)
+- [A sequence's increment was silently set back to 2](increment-silently-undone.md)
 - [A rolling upgrade with several shards destroyed conflicts](k04-upgrade-destroys-conflicts.md)
 - [`pg_restore` at the standby brought deleted keys back](k26-pg-restore-at-standby.md)
 - [A refused write committed after its process had been frozen for two hours](k29-refused-write-commits-after-freeze.md)
 - [Running processes accepted the wrong shard's backup](k30-wrong-shards-backup.md)
+- [A site that had lost large rows could never rejoin](large-lost-rows-never-set-aside.md)
 - [A sequence that was adopted late counted from 1 at the other site](late-sequence-counts-from-one.md)
 - [A URL with other libpq options passed `check --offline`, and then no write worked](libpq-options-fail-every-write.md)
 - [An application's `PGPORT` kept its guard from the database](list-of-ports-keeps-the-guard-out.md)
+- [A view took a sequence's name while the harness waited](name-swapped-behind-a-lock.md)
+- [One row that a `NOT VALID` check refused stopped the standby's tables](not-valid-check-stopped-the-standby.md)
+- [Numbers were handed out again after a takeover, a restore or a restart of their sequence](numbers-handed-out-again.md)
+- [`adopt --observe` did not list a migration that adoption would refuse](observing-missed-a-migration.md)
 - [A foreign object named `a//b` hid others from `audit`](odd-name-hides-objects.md)
 - [In mid-upgrade, a controller of 0.3.0 did not show other shards' new findings](old-controller-hides-findings.md)
 - [PostgreSQL 15 got advice to start it or make room in it](old-postgresql-unnamed.md)
 - [Losing either database node of a shard stopped its writes](one-database-node-stops-writes.md)
 - [A transaction that was left open slowed every write](open-transaction-slows-writes.md)
+- [An owner that called itself `pg_restore` wrote past the guard](owner-passed-for-a-restore.md)
 - [A process could go back to a deposed primary](process-returns-to-a-deposed-primary.md)
 - [The application's `HTTP_PROXY` took some of the blob store's calls (K113)](proxy-takes-blob-calls.md)
 - [Puts were acknowledged beside a restore that was held up, and then lost](puts-beside-a-held-up-restore.md)
+- [A range type's function ran as the harness](range-function-ran-as-the-harness.md)
 - [A refused HEAD passed for unchanged headers](refused-head.md)
+- [A replaced trigger went unnoticed, and a switch lost a row](replaced-trigger-unnoticed.md)
 - [Emptying a cache node removed another program's keys](reset-removes-foreign-keys.md)
+- [A restarted sequence still repeated numbers, in three ways](restart-still-repeated-numbers.md)
 - [A restore from a dump can fail beside the auditors](restore-races-auditors.md)
 - [A scratch table stopped a site](scratch-table-stops-a-site.md)
+- [A second `TRUNCATE` at REPEATABLE READ got 21000](second-truncate-internal-error.md)
+- [One setting turned off every check of an `ALTER TABLE`](setting-turned-the-watch-off.md)
 - [A resend committed twice, because the simulator's rows forgot its request](simulated-rows-forgot-a-request.md)
+- [One starved node of a bucket stopped its cell's copying](starved-bucket-node-stopped-copying.md)
+- [A schema that another role made first was taken for the harness's](strangers-schema-taken-for-ours.md)
+- [A switch went to a site whose sequence was used up](switch-to-a-used-up-sequence.md)
+- [A table that was set unlogged was served empty after a crash](table-set-unlogged.md)
 - [A takeover ended a call with an `AttributeError`](takeover-gives-an-attribute-error.md)
+- [Confined code left a type behind for the harness](temporary-type-outlived-confinement.md)
 - [A throttled request failed at once (K114)](throttling-has-many-names.md)
 - [A request that timed out at a busy Cassandra raised ValueError](timed-out-request-raised-valueerror.md)
 - [A trial write that was cut short left its object for good](trial-object-stays.md)
 - [Two spaces in a file's header stopped `adopt --remove` (K115)](two-spaces-in-a-header.md)
+- [An unlogged sequence was adopted, and lost its `setval`](unlogged-sequence-adopted.md)
+- [On PostgreSQL 16 and 17, a takeover soon after `adopt` stopped the standby's tables](unlogged-sequence-unreadable.md)
 - [Writes were acknowledged under settings that lose them](unsafe-store-settings.md)
 - [A schema's upgrade kept giving way to the harness's own calls](upgrade-gives-way-without-end.md)
 - [Under steady commits, an upgrade of the schema never got its lock](upgrade-never-gets-its-lock.md)
 - [After an upgrade in an emergency, lost keys were served from the cache](upgrade-serves-cached-lost-keys.md)
+- [Between PostgreSQL 16 and 18, one value stopped the standby's tables](values-between-versions.md)
 - [PostgreSQL 16 went on sending rows that its replica might lack](version-16-went-on-sending.md)
+- [Any login had its view read as the harness](view-with-a-triggers-name.md)
+- [Only Patroni's log said why a shard had no primary](waiting-replica-was-not-explained.md)
 - [Writes were refused after `pg_restore`, though `check` had passed](write-refused-after-pg-restore.md)
+- [Any login ran code as the harness, by a key that never yielded](yielded-key-ran-any-logins-code.md)
 
 ## With no test named
 
@@ -721,7 +848,8 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [Not reproduced: two healthy files were reported dangling during a switch](healthy-files-reported-dangling.md)
 - [No fix: a database's last copy lacks what the lost primary took alone](last-copy-lacks-lone-writes.md)
 - [Listed faults that break no promise](limits-that-break-no-promise.md)
+- [A lone primary that loses its disk takes its last bare puts with it](lone-primary-loses-its-last-bare-puts.md)
 - [The resend of a lost write was acknowledged, and nothing was written](resend-acknowledged-for-lost-write.md)
-- [Two restarted keepers and a frozen one held up a switch's abort (not fixed)](restarted-keepers-hold-up-an-abort.md)
 - [A switch said that a blob store had restarted, though none had](silent-store-called-restarted.md)
 - [No fix: a machine whose clocks were stopped may serve a deleted key](suspended-machine-serves-a-deleted-key.md)
+- [The steps of the upgrade to 0.7.0, and of restoring an earlier dump, were incomplete (K331, K332)](upgrade-steps-were-incomplete.md)
