@@ -11,3 +11,5 @@
 **Cost.** While a fault that both share lasts, two auditors retry the lane. An auditor tries a temporary file three times a second. A disk with room for that trial and not for a body still makes uploads bare, and each is then copied about 5 s late.
 
 **Test.** `test_a_neighbour_takes_a_stuck_lane_and_check_names_it` and the one after it, in tests/simulation/test_duties.py.
+
+**A fault in the first fix.** An auditor that had been given a new bucket passed its lanes to one that still had the old, so the watermark rose for files that the new bucket lacked. tests/simulation/test_changed_stores.py caught it. Such a lane is no longer passed on.

@@ -236,7 +236,7 @@ class Auditor:
     def _seen_to(self) -> list[str]:
         """It leaves out those of its own lanes that are stuck, so the next auditor tries them too. One that has been
         taken over is passed no further, or a fault that all share would have every auditor copy the same writes."""
-        stuck = {lane.name for lane in self._lanes if lane.is_stuck}
+        stuck = {lane.name for lane in self._lanes if lane.needs_another_auditor}
         own = self._duties[self._place]
         return [duty.name for duty in self._mine() if not (duty.name in stuck and duty in own)]
 

@@ -47,6 +47,8 @@ class SameStore:
         self._site, self._cell, self._store = site, cell, store
         self._awaited: Version | None = NEWER_THAN_ANY
         """A copy has the original's token. So this store must once be seen to get a watermark from the watch."""
+        self.differs = False
+        """As far as the last check that was answered could tell."""
 
     async def check(self, record: Record) -> None:
         """`record` has the incarnation in which work will raise the watermark."""
@@ -57,9 +59,11 @@ class SameStore:
             while not (arrived := await stored_mark(cell, store) >= self._awaited) and clock.now() - began < WATCH_S:
                 await asyncio.sleep(WATCH_S / 10)
             if not arrived:
+                self.differs = True
                 raise StoreError(f"the watermark has not reached this auditor's store for {store}")
             self._awaited = None
-        if watched not in (0, own):
+        self.differs = watched not in (0, own)
+        if self.differs:
             raise StoreError(f"this auditor has another store for {store} than the one that keeps the watermark")
 
 
