@@ -140,8 +140,9 @@ async def lose_the_website(how, world, clients, faults, operator):
             world.loop.after(0, world.process("west-web-0"), jobs.runners["west"]._tasks.cancel)
         moved = await order
     assert (moved.outcome, jobs[-1].site) == ("aborted", "east"), moved.reason
+    assert moved.write_pause_seconds == pytest.approx(jobs[-1].start - jobs[0].asked_at, abs=3)
     if how == "it is slow to exit":
-        assert jobs[-1].start - jobs[0].asked_at == pytest.approx(moved.write_pause_seconds, abs=0.5)
+        assert moved.write_pause_seconds == pytest.approx(jobs[-1].start - jobs[0].asked_at, abs=0.5)
         assert moved.write_pause_seconds < 10
     jobs.crashes_at, jobs.stopping_s = None, 0
     if how == "its runner dies in the drain":

@@ -170,5 +170,6 @@ class JobPause:
             programs &= self._jobs.programs(site)
         started = await self._jobs.await_start(site, programs, timeout_s)
         left = programs.difference(started)
-        self._run.count_job_pause(max(started.values()) if started and not left else None)
+        if not left or site == self._old:  # Otherwise the switch goes back, and counts on.
+            self._run.count_job_pause(None if left else max(started.values(), default=None))
         return f"No job of {', '.join(sorted(left))} has started and stayed up at {site}." if left else ""
