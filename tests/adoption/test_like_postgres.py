@@ -416,22 +416,22 @@ REMEMBERING = """if True:
 
 def test_by_the_manual_s_steps_an_application_remembers_no_row_that_the_other_site_deleted(app, connect, tmp_path):
     [words] = re.findall(r"siteswitch (run --site east --) shop", (DOCS / "gateway.md").read_text())
-    (memory := tmp_path / "memory").touch()
-    shop = [sys.executable, "-c", REMEMBERING, Gateways(app).url(app.writer), memory]
+    (memory := tmp_path / app.writer).touch()
     with connect() as client:
         client.execute("INSERT INTO jobs VALUES (9)")
-    words = words.replace("east", app.writer).split()
-    command = [sys.executable, "-m", "siteswitch", "-c", app.path_of(app.writer), *words, *shop]
-    with subprocess.Popen(command) as runner:
-        try:
-            wait_for(app.lab.folder, "the row", lambda: memory.read_text() == "[(9,)]")
-            app.switch()
-            with connect() as client:
-                client.execute("DELETE FROM jobs WHERE id = 9")
-            app.switch()
-            wait_for(app.lab.folder, "a fresh start", lambda: memory.read_text() == "[]")
-        finally:
-            runner.terminate()
+    with contextlib.ExitStack() as running:
+        for site in (app.writer, app.standby):
+            shop = [sys.executable, "-c", REMEMBERING, Gateways(app).url(site), tmp_path / site]
+            run = [sys.executable, "-m", "siteswitch", "-c", app.path_of(site), *words.replace("east", site).split()]
+            running.callback(running.enter_context(subprocess.Popen([*run, *shop])).terminate)
+        wait_for(app.lab.folder, "the row", lambda: memory.read_text() == "[(9,)]")
+        trial = ("switch", "--to", app.standby, "--dry-run")
+        wait_for(app.lab.folder, "the standby's job", lambda: app.lab.run(*trial)[1]["outcome"] == "done")
+        app.switch()
+        with connect() as client:
+            client.execute("DELETE FROM jobs WHERE id = 9")
+        app.switch()
+        wait_for(app.lab.folder, "a fresh start", lambda: memory.read_text() == "[]")
 
 
 def test_a_temporary_table_like_an_adopted_one_draws_no_id_at_the_standby(app, connect):
