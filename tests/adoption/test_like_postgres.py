@@ -421,6 +421,7 @@ def test_by_the_manual_s_steps_an_application_remembers_no_row_that_the_other_si
         client.execute("INSERT INTO jobs VALUES (9)")
     with contextlib.ExitStack() as running:
         for site in (app.writer, app.standby):
+            connect(site).close()
             shop = [sys.executable, "-c", REMEMBERING, Gateways(app).url(site), tmp_path / site]
             run = [sys.executable, "-m", "siteswitch", "-c", app.path_of(site), *words.replace("east", site).split()]
             running.callback(running.enter_context(subprocess.Popen([*run, *shop])).terminate)
