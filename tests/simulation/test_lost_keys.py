@@ -291,23 +291,25 @@ async def lose_two_bodies_of_one_key(ending, scene):
     await put_as("ada")
     await asyncio.sleep(2)
     scene.ending.enter_context(scene.faults.lagging("blobs", 20))
-    _, later = await put_as("bob"), await put_as("cyd")
+    earlier, later = await put_as("bob"), await put_as("cyd")
     await asyncio.sleep(2)
     async with scene.failed_over():
         assert await found() == {"ada": [], "bob": ["open"], "cyd": ["open"]}
         if ending == ("given_up", "given_up"):
             await scene.operator.order(Reconcile(give_up_on="east"))
-    if ending == ("removed", "given_up"):
+    if ending == ("restored", "given_up"):
         scene.faults.loses_data = True
         del world.storage.sites["east"].bodies["blobs"].objects[FILE, later]
         await rejoin(scene, "needs_attention")
         await scene.operator.order(Reconcile(give_up_on="east"))
+        bodies = world.storage.sites["west"].bodies["blobs"].objects
+        assert bodies[FILE, await scene.shown()] == bodies[FILE, earlier]
     elif ending == ("removed", "restored"):
         await rejoin(scene)
     assert await found() == {"ada": [], "bob": [ending[0]], "cyd": [ending[1]]}
 
 
-@pytest.mark.parametrize("ending", [("removed", "restored"), ("given_up", "given_up"), ("removed", "given_up")])
+@pytest.mark.parametrize("ending", [("removed", "restored"), ("given_up", "given_up"), ("restored", "given_up")])
 def test_a_write_that_lost_only_its_body_has_a_finding_behind_its_keys_line(ending):
     assert offences(partial(lose_two_bodies_of_one_key, ending)) == []
 

@@ -139,7 +139,7 @@ async def fire(run: Run, moments: tuple[Moment, ...], ending: Ended | None = Non
                     result = HookResult(name, when, writer=writer)
                     operation.hooks = [*(one for one in operation.hooks if one not in earlier), result]
                     timeout_s = min(hook.timeout_s, max(deadline - clock.now(), 0))
-                    group.create_task(_call(run, hook, _event(run, when, ending), result, timeout_s))
+                    group.create_task(_call_and_count(run, hook, _event(run, when, ending), result, timeout_s))
                     run.touch()
     return not _failures(run, moments)
 
@@ -170,7 +170,13 @@ def _event(run: Run, when: Moment, ending: Ended | None) -> bytes:
     return msgspec.json.encode({"format": 1, **event, **outcome, "writer": writer, "epoch": epoch})
 
 
-async def _call(run: Run, hook: Hook, event: bytes, result: HookResult, timeout_s: float) -> None:
+async def _call_and_count(run: Run, hook: Hook, event: bytes, result: HookResult, timeout_s: float) -> None:
+    await _call(run.site.config, hook, event, result, timeout_s)
+    if hook.health and result.seconds >= _HEALTH_AGAIN_S:  # One that passes at once may have been able to for long.
+        run.count_job_pause()
+
+
+async def _call(config: Config, hook: Hook, event: bytes, result: HookResult, timeout_s: float) -> None:
     started = clock.now()
     try:
         async with asyncio.timeout(timeout_s):
@@ -179,7 +185,7 @@ async def _call(run: Run, hook: Hook, event: bytes, result: HookResult, timeout_
             elif hook.health:
                 ending = await _await_health(hook, msgspec.json.decode(event)["writer"], result)
             else:
-                ending = await _execute(hook.command, event, timeout_s, environment_without(run.site.config))
+                ending = await _execute(hook.command, event, timeout_s, environment_without(config))
     except TimeoutError:
         ending = False, f"it did not end within {round(timeout_s, 2):g} s"
         if hook.health and result.detail:
@@ -190,8 +196,6 @@ async def _call(run: Run, hook: Hook, event: bytes, result: HookResult, timeout_
         ending = False, str(error)
     result.succeeded, result.detail = ending
     result.seconds = clock.now() - started
-    if hook.health and result.seconds >= _HEALTH_AGAIN_S:  # One that passes at once may have been able to for long.
-        run.count_job_pause()
 
 
 async def _post(url: str, event: bytes) -> tuple[bool, str]:
