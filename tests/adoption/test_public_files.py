@@ -3,7 +3,9 @@
 The lab's store has no ACLs, so tests/stores/test_acls.py reads those of an old bucket.
 """
 
+import contextlib
 import hashlib
+import random
 import runpy
 import tomllib
 from unittest import mock
@@ -11,7 +13,7 @@ from urllib.parse import quote
 
 import pytest
 import tomli_w
-from adoption.test_gateway_files import ADOPT, ON_LAB, code_of, in_store, send, through_gateway
+from adoption.test_gateway_files import ADOPT, ON_LAB, Bucket, code_of, in_store, send, through_gateway
 from aiohttp.test_utils import make_mocked_request
 from boto3.s3.transfer import TransferConfig
 from botocore.exceptions import ClientError
@@ -175,3 +177,31 @@ def test_a_file_of_5_gib_reaches_the_other_site(app, media, tmp_path):
             found.update(chunk)
     with path.open("rb") as file:
         assert found.digest() == hashlib.file_digest(file, "sha256").digest()
+
+
+@contextlib.contextmanager
+def plain_gateway(app, site):
+    """With no TLS, at either site."""
+    url = f"http://{gateways.host_of(app.lab, site)}:{gateways.S3_PORT}"
+    with gateways.serving(app.lab, site, app.path_of(site)):
+        yield Bucket(app.lab, url, "media", (gateways.ACCESS_KEY, gateways.secret_key(app.lab)))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="A give-up brings back the older revision's ACL.")
+def test_giving_up_a_lost_change_to_private_does_not_make_the_file_public_again(app):
+    """It leaves the lab with one site, so it comes last. The file is too large for the journal to carry."""
+    configure(app, LIMIT)
+    app.must("adopt")
+    lost, left, body = app.standby, app.writer, random.Random(1).randbytes(LIMIT)
+    with plain_gateway(app, lost) as at_lost, plain_gateway(app, left) as at_left:
+        at_left.put_object("withdrawn", Body=body, ACL="public-read")
+        app.must("switch", "--to", lost, "--accept-untried")  # So that both sites have it.
+        app.lab.cut(lost, left)
+        at_lost.copy_object("withdrawn", CopySource="media/withdrawn", ACL="private")
+        assert unsigned(at_lost, "withdrawn", "HEAD")[0] == 403
+        app.lab.cut(lost, "witness")
+        app.fail_over()
+        assert app.report()["media", "withdrawn"]["finding"] == "lost"
+        app.must("reconcile", "--give-up-on", lost)
+        if unsigned(at_left, "withdrawn") == (200, body):
+            pytest.fail("The file is served with no signature.")
