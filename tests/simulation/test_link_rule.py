@@ -5,7 +5,7 @@ from functools import partial
 from unittest import mock
 
 import pytest
-from steps import FILE, PAGE
+from steps import FILE, PAGE, holds, until
 from test_carried import BARE, CARRYING, offences, play
 from test_held import CELLS, ask, calls_of, fill, write
 from test_lost_keys import rejoin
@@ -15,7 +15,7 @@ from siteswitch.guard import Share
 from siteswitch.guard.read import reads, renewing
 from siteswitch.guard.read.reads import Reader
 from siteswitch.protocol.lost_writes import dossiers
-from siteswitch.protocol.operations import Reconcile, Resolve
+from siteswitch.protocol.operations import Failover, Reconcile, Resolve
 from siteswitch.recovery.report import cell
 from siteswitch.replication import follower
 from siteswitch.scrub import links
@@ -172,3 +172,28 @@ async def empty_both_cache_nodes(world, clients, faults, operator):
 
 def test_held_pages_are_renewed_with_their_files_in_batches_after_both_cache_nodes_were_emptied():
     assert run_script(empty_both_cache_nodes, CELLS).offences == []
+
+
+async def read_a_held_page_before_the_report(scene):
+    """The page is read first, since a read that misses the file posts a notice too."""
+
+    async def examine_late(*arguments, real=cell.examine):
+        await asyncio.sleep(10)  # As at a large site.
+        return await real(*arguments)
+
+    await lose_a_later_upload(SAVED[2], "its body", scene)
+    with mock.patch.object(cell, "examine", examine_late), scene.faults.stopped("east"):
+        scene.ending.close()
+        failover = asyncio.create_task(scene.operator.order(Failover("west")))
+        await until(scene.world.services["west-web-0"].writable)
+        assert (await scene.put(PAGES[2], "west")).outcome == "acknowledged"
+        await asyncio.sleep(2)
+        shown = {await scene.shown(PAGE) for _ in range(8)}
+        assert (scene.findings(), await scene.shown(FILE)) == ([], "unavailable")
+        assert (await failover).outcome == "done"
+    return shown == {"unavailable"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/one-rule-for-links.md")
+def test_no_held_page_is_served_without_its_file_before_the_report_has_come_to_it():
+    assert holds(partial(play, read_a_held_page_before_the_report), CARRYING)
