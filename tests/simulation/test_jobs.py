@@ -6,7 +6,8 @@ from functools import partial
 from unittest import mock
 
 import pytest
-from steps import FILE, until, write
+from steps import FILE, holds, until, write
+from test_missed_files import ROW, missed_by_west, rejoin
 
 from siteswitch.config import Hook
 from siteswitch.config.secrets import Secret
@@ -20,6 +21,7 @@ from siteswitch.protocol.operations import Abort, Failover, Rehearse, Switch, Up
 from siteswitch.runtime import clock
 from siteswitch.scribe import approach
 from siteswitch.site import introspection
+from siteswitch_lab.simulation.application import transact
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
 
@@ -313,3 +315,25 @@ async def finish_an_upgrade(world, clients, faults, operator):
 
 def test_an_upgrade_is_not_finished_beside_a_runner_of_the_old_release():
     assert run_script(finish_an_upgrade, Layout()).offences == []
+
+
+async def delete_a_row_beneath_a_job(world, clients, faults, operator):
+    """Whether the job that could read the row has given way to a new one."""
+    rows = world.storage.sites["west"].rows[0]
+    assert (await transact(world, "east-web-0", [ROW[1]])).outcome == "acknowledged"
+    async with missed_by_west(faults, operator):
+        assert (await transact(world, "east-web-0", [ROW[1]], deletes=1)).outcome == "acknowledged"
+    await (jobs := Jobs(world, ["west"])).run_at("west")
+    assert not rows.head(ROW).deleted
+    await rejoin(operator)
+    assert rows.head(ROW).deleted
+    await asyncio.sleep(4 * GRACE_S)
+    await jobs.run_at("west")
+    is_restarted = len(jobs) > 1
+    Jobs(world, ["east"])  # Or no later switch could end.
+    return is_restarted
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A runner does not hear of a repair.")
+def test_a_job_is_restarted_once_a_rejoin_has_deleted_a_row_that_it_may_have_in_memory():
+    assert holds(delete_a_row_beneath_a_job, Layout())
