@@ -207,3 +207,57 @@ async def test_a_column_that_was_added_after_the_snapshot_is_not_left_out(app, o
     async with snapshot(app, opened) as connection:
         await connection.execute("UPDATE counters SET note = 'kept' WHERE id = 1")
     assert await app.agree("counters") == ["(1,0,kept)", "(2,0,)", "(3,0,)"]
+
+
+def cut_off_the_writer(app):
+    for other in (app.standby, "witness"):
+        app.lab.cut(app.writer, other)
+
+
+def fail_over_and_rejoin(app):
+    app.fail_over()
+    app.lab.heal()
+    app.rejoin()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Only a restart asks whether it is partial.")
+async def test_a_failover_applies_an_unanswered_transaction_only_whole(app, opened, monkeypatch):
+    """It has its place, and never commits."""
+
+    async def lose_the_site(pending):
+        await asyncio.to_thread(cut_off_the_writer, app)
+        pending.connection.terminate()
+        raise guard.OutcomeUnknown
+
+    await app.agree("counters")
+    with monkeypatch.context() as patch, pytest.raises(guard.OutcomeUnknown):
+        patch.setattr(_Pending, "commit", lose_the_site)
+        await app.write(f"{BUMP(1)}; INSERT INTO outbox VALUES (-1)")
+    await asyncio.to_thread(fail_over_and_rejoin, app)
+    for site in (app.writer, app.standby):
+        assert await app.rows(site, "SELECT FROM outbox WHERE id = -1") == []
+    if await app.rows(app.writer, "SELECT n FROM counters WHERE id = 1") != [(0,)]:
+        pytest.fail("Its adopted row has changed, though neither site has its other row.")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="No trigger sees a `setval`.")
+async def test_a_failover_loses_no_setval_that_a_direct_connection_has_committed(app, adopted):
+    await app.everywhere(
+        """CREATE TABLE tickets (id serial PRIMARY KEY);
+        CREATE USER clerk PASSWORD 'secret'; GRANT ALL ON tickets, tickets_id_seq TO clerk"""
+    )
+    app.configure('\n[adopt]\ntables = ["counters", "tickets"]\nleave_out = ["outbox"]\n')
+    app.must("adopt")
+    direct = await asyncpg.connect(app.login(app.writer)[0], user="clerk", password="secret")
+    try:
+        cut_off_the_writer(app)
+        committed = await direct.fetchval("SELECT setval('tickets_id_seq', 900000000)")
+    except (asyncpg.ReadOnlySQLTransactionError, asyncpg.InsufficientPrivilegeError):
+        committed = 0  # To refuse it would be right too.
+    finally:
+        direct.terminate()
+    app.fail_over()
+    await app.write("INSERT INTO tickets DEFAULT VALUES")
+    [(drawn,)] = await app.rows(app.writer, "SELECT id FROM tickets")
+    if drawn <= committed:
+        pytest.fail(f"The new writer gave out {drawn}.")
