@@ -5,7 +5,7 @@ import copy
 from functools import partial
 
 import pytest
-from steps import until
+from steps import holds, until
 
 from siteswitch.protocol.operations import Failover, Switch
 from siteswitch.stores.base import StoreError
@@ -170,3 +170,25 @@ async def go_back_for_an_instant(is_read, world, clients, faults, operator):
 @pytest.mark.parametrize("is_read", [False, True], ids=["by a move", "by a read"])
 def test_a_body_that_a_restore_took_within_a_second_of_its_snapshot_is_found_missing_and_copied_back(is_read):
     assert run_script(partial(go_back_for_an_instant, is_read), Layout()).offences == []
+
+
+async def ask_for_the_status_after_an_instant_s_restore(world, clients, faults, operator):
+    """Whether the body is back, or else counted as at risk."""
+    faults.loses_data = True
+    [rows], blobs = world.storage.sites["west"].rows, world.storage.sites["west"].bodies["blobs"]
+    await asyncio.sleep(3)
+    echo = await blobs.beacon("-shard-1-echo")
+    while echo == await blobs.beacon("-shard-1-echo"):
+        await asyncio.sleep(0.01)
+    restore, [object_] = snapshot(blobs), await write(clients, FILES[:1])
+    await until(lambda: min(rows.tables.marks["blobs"]) >= object_[1])
+    restore()
+    assert object_ not in blobs.objects
+    await asyncio.sleep(10)
+    status = await world.ask("east-controller-0", world.services["east-controller-0"].status(), 5)
+    return object_ in blobs.objects or status.at_risk_keys != 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/store-goes-back-under-its-watermark.md")
+def test_status_counts_no_body_as_safe_that_a_restore_took_within_a_second_of_its_snapshot():
+    assert holds(ask_for_the_status_after_an_instant_s_restore, Layout())
