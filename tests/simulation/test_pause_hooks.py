@@ -6,7 +6,7 @@ from functools import partial
 
 import pytest
 from msgspec.structs import replace
-from steps import until, write
+from steps import holds, until, write
 
 from siteswitch.config import Hook
 from siteswitch.controller import hooks
@@ -226,3 +226,17 @@ async def rehearse_a_failing_hook(world, clients, faults, operator):
 )
 def test_hooks(script):
     assert run_script(script, Layout()).offences == []
+
+
+async def release_after_the_hold_has_ended(world, clients, faults, operator):
+    """As deploy/haproxy-hold.cfg has it, the hold ends by itself after the order's `max_pause_s`."""
+    install(world, hold=("pause", 0, True, 0), release=("resume", 8, True, 0))
+    switch = await operator.order(Switch("west", max_pause_s=4))
+    world.config.hooks.clear()
+    assert switch.writer == "west"
+    return switch.write_pause_seconds == pytest.approx(4, abs=0.5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/pause-left-out-part-of-a-hold.md")
+def test_the_reported_pause_ends_with_the_hold_though_the_resume_hook_is_slow():
+    assert holds(release_after_the_hold_has_ended, Layout())
