@@ -141,3 +141,24 @@ def test_a_guest_lists_what_it_lacks_only_while_an_older_controller_may_judge_it
 
     monkeypatch.setattr(election, "LEVEL", level)
     play(script, BARE)
+
+
+async def seat_a_guest_after_an_incomplete_failover(world, clients, faults, operator):
+    await fill(world, operator, "north")
+    with faults.isolated("west"):
+        await write(clients)
+        await asyncio.sleep(2)
+        (outage := ExitStack()).enter_context(faults.stopped(*(silent := ("east", "witness", "north", "observer"))))
+    with outage:
+        failover = await operator.order(Failover("west", confirm_down=silent, accept_missed_deletes=True))
+        assert (failover.outcome, failover.writer) == ("needs_attention", "west")
+    await asyncio.sleep(5)
+    await done(operator, Rejoin("east"))
+    await asyncio.sleep(60)
+    replacement = await operator.order(PlaceReplace("east", "north"))
+    return replacement.outcome == "done" and whole_at(world, "north", FILE) == whole_at(world, "west", FILE)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A rejoin does not cover a guest.")
+def test_a_guest_need_not_be_filled_anew_after_an_incomplete_failover():
+    assert holds(seat_a_guest_after_an_incomplete_failover, BARE)
