@@ -701,6 +701,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A resend was acknowledged, and then given up](resend-races-a-give-up.md)
 - [A lost put was called given up, though its resend had succeeded](resent-put-is-given-up.md)
 - [A restart that was announced twice gave a false alarm](restart-announced-twice.md)
+- [A switch was `done` to a crashing job, once its controller had restarted](restarted-controller-forgot-the-jobs.md)
 - [Two restarted keepers and a frozen one held up a switch's abort (not fixed)](restarted-keepers-hold-up-an-abort.md)
 - [A restore forgot the deletes and the requests of a voided history](restore-forgot-a-voided-history.md)
 - [A switch fenced a database that had gone backwards while it waited](restore-while-a-switch-waits.md)

@@ -151,6 +151,7 @@ async def test_transactions_that_delete_different_rows_all_commit_and_each_chang
     assert await app.rows(app.writer, "SELECT count(*) FROM siteswitch_tables.removals WHERE kind <> '(repairs)'") == [
         (1,)
     ]
+    assert len(await app.rows(app.writer, "SELECT FROM siteswitch_tables.removals WHERE kind = '(repairs)'")) <= 1
 
 
 async def test_a_key_that_came_and_went_is_refused_before_the_journal_hears_of_it(app, opened, monkeypatch):

@@ -473,6 +473,7 @@ async def test_a_new_writer_serves_neither_a_draft_nor_its_old_cache(app, gatewa
         # Until the gateway has told the controllers of that, a failover could end either way.
         jam = "west application's cache"
         wait_for(app.lab.folder, "news of the cache", lambda: "WRONGTYPE" in json.dumps(app.must("status")["sites"]))
+        wait_for(app.lab.folder, "the cache's name", lambda: jam in json.dumps(app.must("status")["sites"]["west"]))
         failover = app.fail_over(outcome="needs_attention")
         assert failover["complete"]
         assert jam in failover["reason"]

@@ -156,6 +156,27 @@ def test_a_website_that_cannot_move_is_back_at_the_old_site(how):
     assert run_script(partial(lose_the_website, how), Layout()).offences == []
 
 
+async def lose_the_controller_as_the_job_stops(world, clients, faults, operator):
+    await (jobs := Jobs(world, stopping_s=0.5)).run_at("east")
+    jobs.crashes_at = "west"
+    order = asyncio.create_task(operator.order(Switch("west"), 100))
+    await until(lambda: jobs[0].asked)
+    world.kill("west-controller-0")
+    await until(lambda: jobs[-1].site == "west")
+    world.start("west-controller-0")
+    await order
+    await asyncio.sleep(60)
+    history = await world.ask("west-controller-0", world.services["west-controller-0"].history(5), 5)
+    [moved] = [operation for operation in history if isinstance(operation.order, Switch)]
+    jobs.crashes_at = None
+    assert moved.outcome != "done", moved.reason
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/restarted-controller-forgot-the-jobs.md")
+def test_no_switch_is_done_to_a_crashing_job_though_its_controller_restarts():
+    assert run_script(lose_the_controller_as_the_job_stops, Layout()).offences == []
+
+
 async def stop_every_runner(world, clients, faults, operator):
     await (jobs := Jobs(world)).run_at("east")
     for site, runner in jobs.runners.items():
