@@ -147,3 +147,12 @@ def test_a_pause_is_the_worst_kinds_whole_gap():
     )
     assert pauses.by_kind((4.8, 5.5)) == {"page": 0.4, "delete": 2.0}
     assert (pauses.worst_kind((4.8, 5.5)), pauses.worst_group((4.8, 5.5))) == (2.0, 0.4)
+
+
+def test_the_surging_load_has_surges_a_narrow_link_and_text_that_compresses_by_half():
+    load = named_load("surging", 1000, 100, 400)
+    assert [load.surges.times_at(seconds) for seconds in (0, 24, 25, 39, 40)] == [1, 1, 1.5, 1.5, 1]
+    assert load.mbit == named_load("heavy", 1000, 100, 400).mbit
+    text = bodies.page_text("Page-1", write := bodies.fresh_write() + bodies.DENSE, 12_000)
+    assert 1.8 < len(text) / len(zlib.compress(text.encode())) < 2.4
+    assert bodies.trace_page("Page-1", text, render(text)) == (write, "")

@@ -7,6 +7,7 @@ from contextlib import nullcontext, suppress
 
 import click
 
+from siteswitch.protocol.operations import TURN
 from siteswitch_lab.bench.base import (
     Benchmark,
     Figures,
@@ -18,18 +19,19 @@ from siteswitch_lab.bench.base import (
     spread,
 )
 from siteswitch_lab.bench.patroni import switchover_pauses
-from siteswitch_lab.bench.service import service_figures
+from siteswitch_lab.bench.service import failures, service_figures
 from siteswitch_lab.bench.slow_syncs import SlowSyncs
 from siteswitch_lab.drills.base import NO_FAILOVER
 from siteswitch_lab.judge.options import Finite
 from siteswitch_lab.judge.pauses import Pauses
-from siteswitch_lab.judge.record import Record
+from siteswitch_lab.judge.record import Record, Step
 from siteswitch_lab.judge.trial import StuckError, Trial
 from siteswitch_lab.judge.workload import named_load
 
 AFTERMATH_SECONDS = 2.0  # A gap this soon after the command has returned is still the switch's.
 WARM_UP_SECONDS = 5
 SWITCHES_IN_A_ROUND = 5  # In a troubled run, the last two of them overlap.
+LAG_OUTLASTS_SECONDS = 3
 
 
 @benchmark
@@ -38,20 +40,24 @@ SWITCHES_IN_A_ROUND = 5  # In a troubled run, the last two of them overlap.
 @pages_to_edit
 @click.option("--patroni/--no-patroni", default=True, help="Then measure as many of Patroni's switchovers.")
 @click.option("--troubled", is_flag=True, help="Add spells of slow syncs, and orders that come during a switch.")
+@click.option("--scheduled", is_flag=True, help="Give each order on time, however many wait. Lags outlast the orders.")
 def pause(
-    load: str, rate: float, switches: int, apart_s: float, pages: int, patroni: bool, troubled: bool
+    load: str, rate: float, switches: int, apart_s: float, pages: int, patroni: bool, troubled: bool, scheduled: bool
 ) -> Benchmark:
-    """Switch back and forth under load, and measure each write pause. The load's lags end as each command is given."""
+    """Switch back and forth under load, and measure each write pause.
+
+    Unless the orders are scheduled, the load's lags end as each is given.
+    """
 
     def script(trial: Trial) -> Figures:
-        rounds, rest = divmod(switches, SWITCHES_IN_A_ROUND) if troubled else (0, switches)
+        rounds, rest = divmod(switches, SWITCHES_IN_A_ROUND) if troubled and not scheduled else (0, switches)
         with trial.load(), SlowSyncs(trial.lab.folder.path) if troubled else nullcontext():
             time.sleep(WARM_UP_SECONDS)
             for _ in range(rounds):
                 switch_to_and_fro(trial, SWITCHES_IN_A_ROUND - 2, apart_s)
                 _switch_and_order_the_way_back(trial)
                 time.sleep(apart_s)
-            switch_to_and_fro(trial, rest, apart_s)
+            (_switch_on_a_schedule if scheduled else switch_to_and_fro)(trial, rest, apart_s)
         if not patroni:
             return {}
         trial.settle(drained=True)
@@ -70,6 +76,25 @@ def switch_to_and_fro(trial: Trial, switches: int, apart_s: float) -> None:
         trial.draw_lags()
         # A fixed wait would meet the lags, and every timer of the harness, at the same point each time.
         time.sleep(apart_s - AFTERMATH_SECONDS + trial.dice.uniform(-1, 1))
+
+
+def _switch_on_a_schedule(trial: Trial, switches: int, apart_s: float) -> None:
+    """The stores lag before two orders of three, so that each direction has both cases."""
+    sites, orders = (trial.standby, trial.writer), []
+    with ThreadPoolExecutor(switches) as background:
+        for number in range(switches):
+            orders.append(background.submit(trial.command, "switch", "--to", sites[number % 2]))
+            time.sleep(LAG_OUTLASTS_SECONDS)
+            trial.lift_lags()
+            rest_s = apart_s - LAG_OUTLASTS_SECONDS + trial.dice.uniform(-1, 1)
+            time.sleep(rest_s / 2)
+            if number % 3 != 1 and number < switches - 1:
+                trial.draw_lags()
+            time.sleep(rest_s / 2)
+    time.sleep(AFTERMATH_SECONDS)
+    for order in orders:
+        with suppress(StuckError):
+            trial.require(order.result(), "done", "aborted")
 
 
 def _switch_and_order_the_way_back(trial: Trial) -> None:
@@ -103,7 +128,9 @@ def switch_figures(record: Record) -> Figures:
         "group_pause": spread(worst_group),
         "gap_with_no_switch": spread([pauses.worst_kind((start, end - 0.5)) for start, end in before]),
         "claimed_pause_seconds": [step.result.get("write_pause_seconds") for step in steps],
+        "held_seconds": [round(step.result.get("held_seconds") or 0, 3) for step in steps],
         "command_seconds": [round(step.end - step.start, 3) for step in steps],
+        "waited_for_earlier_orders_seconds": list(map(_waited_seconds, steps)),
         "aborted": sum(step.result.get("outcome") == "aborted" for step in steps),
         "client_errors_during_switches": sum(map(is_error, during)),
         "rate_shares_after": shares,
@@ -114,7 +141,12 @@ def switch_figures(record: Record) -> Figures:
         "latency_during_switches_ms": latency_ms(during),
         "steady_latency_ms": latency_ms([call for start, end in before for call in writes if start <= call.end < end]),
         **service_figures(record.calls),
+        "write_failures": failures(record.calls),
     }
+
+
+def _waited_seconds(order: Step) -> float:
+    return round(float(sum(step["seconds"] for step in order.result.get("steps", ()) if step["name"] == TURN)), 3)
 
 
 def _rate_share(acknowledged: list[float], earlier: float, later: float) -> float:

@@ -1,8 +1,9 @@
 """Whether writes were served, and how long they waited, as their authors see it: a write's resends count with it."""
 
 import math
+import re
 from bisect import bisect
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 from itertools import pairwise
 from typing import NamedTuple
@@ -35,6 +36,12 @@ def service_figures(calls: Iterable[Call]) -> Figures:
         "slowest_write_seconds": round(max((wait.end - wait.start for wait in waits), default=0), 3),
         "worst_gap_seconds": {kind: _worst_gap(by_kind[kind]) for kind in sorted(by_kind)},
     }
+
+
+def failures(calls: Iterable[Call]) -> dict[str, int]:
+    """The tries that failed, by the status and the reason that they were given, less its numbers."""
+    failed = (call for call in calls if call.method != "GET" and is_error(call))
+    return dict(Counter(f"{call.status} {re.sub(r'[0-9]+', 'N', call.reason)}".strip() for call in failed))
 
 
 def _worst_gap(waits: list[_Wait]) -> float:

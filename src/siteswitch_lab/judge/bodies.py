@@ -1,5 +1,6 @@
 """Bodies that name their own write and key, so that any answer can be traced and checked byte for byte."""
 
+import functools
 import hashlib
 import random
 import re
@@ -11,6 +12,8 @@ from siteswitch_lab.judge.record import SEED, UNTRACED
 
 PAGE_BYTES = 2048
 FILE_BYTES = 16384
+DENSE = 1 << 31
+"""A page whose write's number has this bit compresses about 2 times, and any other about 3."""
 
 _LETTERS = b"etaoinshrdlucmfwyp"
 _POOL = 1 << 18
@@ -25,8 +28,15 @@ _MARK_BYTES = 40
 
 
 def fresh_write() -> int:
-    """A write's number, and the first of four billion that no other process or earlier run on the lab has used."""
+    """A write's number, and the first of two billion that no other process or earlier run on the lab has used."""
     return (secrets.randbits(30) + 1) << 32
+
+
+@functools.cache
+def _dense_prose() -> bytes:
+    dice = random.Random(1)
+    words = [bytes(dice.choices(_LETTERS, k=dice.randint(2, 9))) for _ in range(20_000)]
+    return b" ".join(dice.choices(words, [rank**-0.8 for rank in range(1, 20_001)], k=_POOL // 2))
 
 
 def _mark(key: str, write: int, size: int) -> bytes:
@@ -35,11 +45,11 @@ def _mark(key: str, write: int, size: int) -> bytes:
 
 def page_text(key: str, write: int, size: int = PAGE_BYTES) -> str:
     """Of at most `size` bytes, or else of the two marks alone."""
-    mark = _mark(key, write, size)
+    mark, pool = _mark(key, write, size), _dense_prose() if write & DENSE else _PROSE
     draw, paragraphs = zlib.crc32(mark), [b"# " + mark]
     for done in range(0, size, _POOL):
         offset, alphabet = draw % _POOL, _ALPHABETS[(draw + done) % len(_ALPHABETS)]
-        prose = _PROSE[offset : offset + min(_POOL, size - done)].translate(alphabet)
+        prose = pool[offset : offset + min(_POOL, size - done)].translate(alphabet)
         paragraphs += [prose[at : at + _PARAGRAPH_BYTES].strip() for at in range(0, len(prose), _PARAGRAPH_BYTES)]
     ending = b"\n\n%b\n" % mark
     return (b"\n\n".join(paragraphs)[: max(size - len(ending), len(paragraphs[0]))].rstrip() + ending).decode()

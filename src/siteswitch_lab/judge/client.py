@@ -1,5 +1,6 @@
 """A Lorewiki client that sends each request exactly once and writes down what came back."""
 
+import contextlib
 import itertools
 import random
 import time
@@ -45,6 +46,10 @@ class _Page(msgspec.Struct):
     text: str
     html: str
     media: tuple[str, ...]
+
+
+class _Problem(msgspec.Struct):
+    detail: str
 
 
 class _DroppedError(aiohttp.ClientError):
@@ -105,7 +110,7 @@ class Client:
             body = bodies.file_bytes(call.key, call.write, call.size or bodies.FILE_BYTES)
         url = self._url(call)
         while True:
-            answer, _ = await self._exchange(call, url, headers, body)
+            answer, content = await self._exchange(call, url, headers, body)
             if call.status != 307 or call.redirects == MAX_REDIRECTS:
                 break
             location = URL(answer.get("Location", ""))
@@ -120,6 +125,9 @@ class Client:
             call.bare, call.forwarded = answer.get("Lorewiki-Bare") == "1", "Lorewiki-Forwarded" in answer
         elif call.acknowledged:
             call.flaw = "an acknowledgement with no Lorewiki-Epoch"
+        elif call.status >= 500:
+            with contextlib.suppress(msgspec.DecodeError):
+                call.reason = msgspec.json.decode(content, type=_Problem).detail
 
     def _url(self, call: Call, web: str | None = None) -> URL:
         folder = "pages" if call.kind == "page" else "media"

@@ -52,7 +52,7 @@ load = click.option(
     default="standard",
     show_default=True,
     help="The rough load has varied sizes, conditions and lagging stores. The heavy one adds real sizes and a cap. "
-    "The peak one has real sizes, many reads and impatient clients.",
+    "The peak one has real sizes, many reads and impatient clients. The surging one adds surges that fill its link.",
 )
 
 

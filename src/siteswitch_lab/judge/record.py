@@ -76,6 +76,7 @@ class Call(msgspec.Struct, array_like=True, gc=False):
     bare: bool = False  # The site said that none of this write's data is in the journal.
     carried: bool = False  # The site said that all of it is.
     forwarded: bool = False  # The site said that the standby has it.
+    reason: str = ""  # What the site gave for failing a write.
 
     @property
     def acknowledged(self) -> bool:

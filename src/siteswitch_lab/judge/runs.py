@@ -60,6 +60,8 @@ def lab_for(workload: Workload, existing: Path | None, size: str = "small", **op
         yield Lab(existing)
         return
     options = {"size": size, "pages": workload.pages.stop, "media": workload.files.stop, **options}
+    if workload.held_mib:
+        options["memory_mib"] = {"web": workload.held_mib}
     scratch = Path(tempfile.mkdtemp(prefix="siteswitch-"))
     previous = signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
     try:

@@ -36,7 +36,7 @@ class Worker:
         self._offset = index / count
         self._client = Client(target, workload.patience_seconds)
         self._writer, self._epoch = writer, 0
-        self._last_write = bodies.fresh_write()
+        self._last_write = bodies.fresh_write() + bodies.DENSE * workload.dense_text
         self._versions: dict[Key, int] = {}
         self._in_flight: Counter[str] = Counter()
         self._finished: list[Call] = []
@@ -45,7 +45,8 @@ class Worker:
     async def run(self, told_to_stop: Callable[[], bool]) -> None:
         workload, now = self._workload, self._target.now
         interval = self._count / workload.writes_per_second
-        due = now() + interval * self._offset
+        began = now()
+        due = began + interval * self._offset
         last_due = due + min(workload.max_seconds, workload.max_writes / workload.writes_per_second)
         reads_owed = 0.0
         try:
@@ -58,7 +59,7 @@ class Worker:
                             site = self._choose.random.choice(list(self._target.urls))
                             tasks.create_task(self._read(self._choose.next_read(), site))
                             reads_owed -= 1
-                        due += interval
+                        due += interval / workload.surges.times_at(due - began)
                     if len(self._finished) > 500:
                         self._flush()
                     await asyncio.sleep(max(TICK_SECONDS, min(due - now(), 0.1)))

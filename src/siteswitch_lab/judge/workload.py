@@ -15,7 +15,7 @@ from siteswitch_lab.judge.zipf import Zipf
 
 _GOLDEN = 0.6180339887498949
 _RECENT_KEYS = 200
-_HEAVY_LINK_SHARE = 0.6
+_LINK_SHARES = {"heavy": 0.6, "surging": 0.6}
 
 
 def key_at(kind: Kind, number: int) -> Key:
@@ -39,6 +39,18 @@ class Sizes:
             return self.median
         cut, below = math.log(self.most / self.median) / self.sigma, NormalDist().cdf
         return self.median * math.exp(self.sigma**2 / 2) * below(cut - self.sigma) + self.most * below(-cut)
+
+
+@dataclass(frozen=True)
+class Surges:
+    """The rate is so many times higher at the end of each period."""
+
+    times: float = 1
+    seconds: float = 15
+    period_seconds: float = 40
+
+    def times_at(self, seconds: float) -> float:
+        return self.times if seconds % self.period_seconds >= self.period_seconds - self.seconds else 1
 
 
 @dataclass(frozen=True)
@@ -71,6 +83,9 @@ class Workload:
     mbit: float | None = None  # The link's cap and round trip, if they are not to stay the lab's.
     rtt_ms: float | None = None
     on_loaded_keys: bool = False  # Too many to read first. A key that no run has written is as the lab loaded it.
+    surges: Surges = Surges()
+    dense_text: bool = False
+    held_mib: int | None = None  # The pages that a web process may hold, if that is not to stay the lab's.
 
     @property
     def bytes_per_second(self) -> float:
@@ -111,15 +126,24 @@ _PEAK = replace(
     prompt_resends=2,
     patience_seconds=5,
 )
-LOADS = {"standard": _STANDARD, "rough": _ROUGH, "heavy": _HEAVY, "peak": _PEAK}
+_SURGING = replace(
+    _PEAK,
+    writes_per_second=400,
+    writes_per_process=50,
+    file_read_share=0.1,
+    lag_seconds=(1, 4),
+    surges=Surges(1.5),
+    dense_text=True,
+    held_mib=16,
+)
+LOADS = {"standard": _STANDARD, "rough": _ROUGH, "heavy": _HEAVY, "peak": _PEAK, "surging": _SURGING}
 
 
 def named_load(name: str, pages: int, files: int, rate: float, **changes: Any) -> Workload:
-    """One of `LOADS`, over so many keys. The heavy load caps the link in proportion to its rate."""
+    """One of `LOADS`, over so many keys. The heavy and surging loads cap the link in proportion to their rates."""
     load = replace(LOADS[name], pages=range(pages), files=range(files), writes_per_second=rate, **changes)
-    return (
-        replace(load, mbit=round(load.bytes_per_second / 125_000 / _HEAVY_LINK_SHARE, 1)) if name == "heavy" else load
-    )
+    share = _LINK_SHARES.get(name)
+    return replace(load, mbit=round(load.bytes_per_second / 125_000 / share, 1)) if share else load
 
 
 class Chooser:
