@@ -68,8 +68,7 @@ def test_the_whole_sequence_keeps_every_promise(tmp_path):
     ordered = [step for step in record.load(Path(result["record"])).steps if step.name == "switch"]
     assert [one["outcome"] for one in result["switch_tries"]] == [step.result["outcome"] for step in ordered]
     assert result["phases"]["compared"]["compared_after_seconds"]
-    for phase in (result["filling"], result["phases"]["filling_and_comparing"]):
-        assert phase["not_serving"] == []
+    assert result["filling"]["not_serving"] == []
     assert not any(phase["reads"].get("unsent") for phase in result["phases"].values()), "a reader kept its answers"
     written = (Path(result["record"]) / "phases.jsonl").read_text().splitlines()
     assert [json.loads(line)["phase"] for line in written] == list(result["phases"])

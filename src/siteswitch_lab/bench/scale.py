@@ -35,6 +35,9 @@ _OPTIONS = [
         "--p99-ms", type=Finite(1, 2_000), default=Course.p99_ms, show_default=True, help="The reads' ceiling is here."
     ),
     click.option(
+        "--away-until-compared", is_flag=True, help="Keep the old site off until the survivor's stores are compared."
+    ),
+    click.option(
         "--limit-s",
         "limits_s",
         type=(click.Choice(list(LIMITS_S)), Finite(1, 86400)),

@@ -6,6 +6,7 @@ from siteswitch_lab.judge.checks import (
     adopted,
     answers,
     carried,
+    comparison,
     conflicts,
     deletes,
     effects,
@@ -21,7 +22,7 @@ from siteswitch_lab.judge.checks import (
 )
 from siteswitch_lab.judge.history import History
 from siteswitch_lab.judge.record import Record
-from siteswitch_lab.judge.verdicts import PROMISES, SCENARIO, Ledger, Verdict
+from siteswitch_lab.judge.verdicts import OF_LARGE_RUNS, PROMISES, SCENARIO, Ledger, Verdict
 
 
 def judge(record: Record) -> list[Verdict]:
@@ -29,7 +30,7 @@ def judge(record: Record) -> list[Verdict]:
     try:
         history, ledger = History(record), Ledger()
         promises = fence, switches, refusals, reports, findings, deletes, answers, freshness, effects, repair
-        for module in (*promises, lost_keys, carried, conflicts, status, adopted):
+        for module in (*promises, lost_keys, carried, conflicts, status, adopted, comparison):
             module.check(history, ledger)
     finally:
         gc.enable()
@@ -42,4 +43,5 @@ def judge(record: Record) -> list[Verdict]:
             ledger.doubt(SCENARIO, f"the run did not bring this about: {step}")
     # The plan is written before the run, so a promise cannot be dropped for want of evidence.
     untested = {name for step in record.steps if step.role == "plan" for name in step.result["untested"]}
-    return [ledger.verdict(promise, tested=promise.name not in untested) for promise in PROMISES]
+    judged = (*PROMISES, *OF_LARGE_RUNS) if record.cells else PROMISES
+    return [ledger.verdict(promise, tested=promise.name not in untested) for promise in judged]

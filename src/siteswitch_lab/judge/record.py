@@ -3,6 +3,7 @@
 On disk it is a folder of JSON Lines files. Each begins with a header that gives the format's version and the fields.
 """
 
+import zlib
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -86,6 +87,9 @@ class Call(msgspec.Struct, array_like=True, gc=False):
     def refused(self) -> bool:
         return self.status < 0 or 300 <= self.status < 500 or self.status == 503
 
+    def cell(self, of: int) -> int:
+        return zlib.crc32(f"{self.kind}/{self.key}".encode()) % of
+
 
 class Finding(msgspec.Struct, gc=False):
     """One line of `siteswitch report`."""
@@ -101,7 +105,7 @@ class Finding(msgspec.Struct, gc=False):
 class Step(msgspec.Struct):
     """Something that was done to the site, or asked of it, by other means than Lorewiki's HTTP."""
 
-    role: Literal["command", "fault", "survey", "sample", "expectation", "premise", "plan", "planted"]
+    role: Literal["command", "fault", "survey", "sample", "expectation", "premise", "plan", "planted", "comparison"]
     name: str
     args: list[str]
     start: float
@@ -118,6 +122,11 @@ class Step(msgspec.Struct):
 class Record:
     calls: list[Call]
     steps: list[Step]
+
+    @property
+    def cells(self) -> int:
+        """Only a large run's plan says, and any other has 0."""
+        return next((int(step.result.get("cells", 0)) for step in self.steps if step.role == "plan"), 0)
 
     def commands(self, name: str) -> list[Step]:
         """Those that could change something: not dry runs."""

@@ -7,7 +7,7 @@ import threading
 import time
 from collections.abc import Callable, Collection, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -91,6 +91,7 @@ class Trial:
         if self.workload.on_loaded_keys:
             options = self.lab.folder.plan.options
             plan["listable_files"] = options.media * options.pages_list_files
+            plan["cells"] = options.shards
         self.note(Step("plan", name, [], 0, 0, result=plan))
         stop = threading.Event()
         sampler = threading.Thread(target=self._sample, args=(stop,))
@@ -239,8 +240,13 @@ class Trial:
         self._reported.update(((line.kind, line.key), line.version) for line in step.findings)
         return step
 
-    def rejoin(self, *, kill_first_after: float | None = None) -> Step:
-        return self._until_done("rejoin", "--site", self.standby, kill_first_after=kill_first_after)
+    def rejoin(self, *, kill_first_after: float | None = None, repeats: int = 0) -> Step:
+        """One that must be repeated has failed the run, which goes on all the same."""
+        order = partial(self._until_done, "rejoin", "--site", self.standby, kill_first_after=kill_first_after)
+        for _ in range(repeats):
+            with suppress(StuckError):
+                return order()
+        return order()
 
     def _until_done(self, *words: str, kill_first_after: float | None = None) -> Step:
         """A site that has just been started may be turned away at first, so ask until it is taken."""

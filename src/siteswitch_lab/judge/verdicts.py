@@ -82,9 +82,20 @@ INTERFACE = Promise(
     (("acknowledged writes", 100),),
 )
 SCENARIO = Promise("scenario", "Each step of this run ends as it should.", ())
+CELLS_GO_ON = Promise(
+    "cells_go_on",
+    "No one cell's writes are refused for over 60 s while the writing site has the nodes that it needs.",
+    (("acknowledged writes", 100),),
+)
+COMPARED = Promise(
+    "stores_compared",
+    "Within 5 minutes of a failover, and under load, the survivor's stores have been compared with its rows.",
+    (("comparisons watched", 1),),
+)
 
 FIVE = (ONE_WRITER, PLANNED, REPORT, DELETES, NO_WRONG_DATA)
 PROMISES = (*FIVE, FRESH_READS, ONCE, WRITES_GO_ON, PRECISE, TRUE_FINDINGS, REPAIR, INTERFACE, SCENARIO)
+OF_LARGE_RUNS = (CELLS_GO_ON, COMPARED)
 
 
 class Offence(msgspec.Struct):

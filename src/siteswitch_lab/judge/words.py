@@ -31,6 +31,8 @@ def describe(step: Step) -> str | None:
         case "command":
             details = [step.result.get(field) for field in ("outcome", "reason", "broken")]
             return f"{step}: {'; '.join([*(str(detail) for detail in details if detail), seconds])}"
+        case "comparison":
+            return f"{step}: the stores are {'' if step.result['ended'] else 'NOT '}compared after {seconds}"
         case "expectation" | "premise" if not step.result["held"]:
             return f"NOT SO: {step}"
     return None

@@ -5,6 +5,7 @@ The watermarks are set last, so a load that fails leaves both sites saying that 
 
 import asyncio
 import sys
+from contextlib import nullcontext
 from functools import partial
 
 from siteswitch import config
@@ -40,6 +41,10 @@ def load(folder: Folder, *, leads: bool) -> None:
         with timed(folder.timings, job):
             run([sys.executable, "-m", __name__, str(folder.path), job, which], environment=python_environment())
 
+    def load_rows(node: Node) -> None:
+        with Patroni(folder, node).patient() if plan.here and plan.has_patroni(node.place) else nullcontext():
+            work("rows", node.name)
+
     def load_files(nodes: list[Node]) -> None:
         in_parallel(lambda node: work("files", node.name), nodes)
         if plan.here:  # A node that started on its index sooner would send every file to the others.
@@ -53,7 +58,7 @@ def load(folder: Folder, *, leads: bool) -> None:
 
     jobs = [partial(work, "uploads", str(number)) for number in uploads.ours(plan)]
     if plan.options.pages or plan.options.media:
-        jobs += [partial(work, "rows", n.name) for n in plan.local if n.role == "rows" and _is_primary(folder, n)]
+        jobs += [partial(load_rows, n) for n in plan.local if n.role == "rows" and _is_primary(folder, n)]
     if offline := [node for node in plan.local if loads_offline(plan, node)]:
         jobs.append(partial(load_files, offline))
     in_parallel(lambda job: job(), jobs)

@@ -2,7 +2,6 @@
 
 import math
 import statistics
-import zlib
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
@@ -264,7 +263,7 @@ class Account:
         return {cell: at for *which, cell, at in lines if which == [site, what] and span[0] <= at <= span[1]}
 
     def _cell(self, call: Call) -> int:
-        return int(zlib.crc32(f"{call.kind}/{call.key}".encode()) % self._facts["cells"])
+        return call.cell(self._facts["cells"])
 
 
 def _place(name: str) -> str:

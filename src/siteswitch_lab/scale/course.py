@@ -11,13 +11,13 @@ from pathlib import Path
 
 from siteswitch_lab.bench.base import Figures
 from siteswitch_lab.drills.base import NO_FAILOVER, NO_MOVE
-from siteswitch_lab.errors import UsageError
+from siteswitch_lab.errors import LabError, UsageError
 from siteswitch_lab.judge import runs, words
 from siteswitch_lab.judge.trial import Trial
-from siteswitch_lab.judge.verdicts import PLANNED, Promise
+from siteswitch_lab.judge.verdicts import COMPARED, PLANNED, Promise
 from siteswitch_lab.judge.workload import Workload, named_load
 from siteswitch_lab.lab import Lab
-from siteswitch_lab.plan import SITES, Plan
+from siteswitch_lab.plan import SITES, Node, Plan
 from siteswitch_lab.progress import console
 from siteswitch_lab.scale import meter
 from siteswitch_lab.scale.crowd import Crowd
@@ -25,7 +25,8 @@ from siteswitch_lab.scale.phases import collect
 from siteswitch_lab.scale.power import Power, silent
 from siteswitch_lab.scale.steps import PLANTED, Steps, cell_of
 
-STEPS = ("steady", "emergency", "switches", "machines", "ceiling")
+STEPS = ("steady", "switches", "machines", "emergency", "ceiling")
+"""The emergency comes late, so that no switch waits for the old site's web processes to fill again."""
 LIMITS_S = {
     "loading": 1800,
     "filling": 900,
@@ -41,7 +42,7 @@ LIMITS_S = {
     "closing": 600,
     "all": 86400,
 }
-"""`comparing` lies within `emergency`. A comparison that takes longer goes on beside the later steps, and `compared`
+"""`comparing` lies within `emergency`. A comparison that takes longer goes on with no load, and `compared`
 waits for it. `mending` follows a step that failed. `all` is for the whole run, but never shortens the last reads."""
 _RESERVED_S = {"emergency": 420, "switches": 60, "machines": 120, "closing": 180}
 """What a step leaves of `all` for each of these that is still to come. They take at least that at the full size."""
@@ -85,6 +86,7 @@ class Course:
     switches: int = 10
     lag_s: float = 30
     p99_ms: float = 50
+    away_until_compared: bool = False
     limits_s: Mapping[str, float] = dataclasses.field(default_factory=LIMITS_S.copy)
 
     @property
@@ -94,8 +96,8 @@ class Course:
     @property
     def untested(self) -> list[Promise]:
         if not self.cuts_power and "switches" not in self.steps:
-            return [*NO_MOVE]
-        return [*NO_FAILOVER] * ("emergency" not in self.steps) + [PLANNED] * ("switches" not in self.steps)
+            return [*NO_MOVE, COMPARED]
+        return [*NO_FAILOVER, COMPARED] * ("emergency" not in self.steps) + [PLANNED] * ("switches" not in self.steps)
 
     def limit_s(self, step: str, now: float, later: Collection[str]) -> float:
         """How long a step may take that begins so far into the run."""
@@ -143,9 +145,15 @@ class Run:
         return True
 
     def wait_for_loading(self) -> None:
-        """No controller starts before the data is loaded."""
-        trial, loaded = self._trial, False
+        """No controller starts before the data is loaded. A machine whose loader fails leaves the lab."""
+        trial, plan, loaded, came = self._trial, self._plan, False, set[Node]()
+        hosts = {plan.shard(site, shard)[0].host for site in SITES for shard in range(plan.options.shards)}
+        loaders = [node for node in plan.select(role="meter") if node.host in hosts]
         while not loaded:
+            away = set(silent(silent(loaders)))
+            if left := sorted(node.name for node in came & away):
+                raise LabError(f"The machines of {', '.join(left)} have left, so their shards' load will never end.")
+            came |= {*loaders} - away
             loaded = trial.wait_until(lambda: bool(trial.status()), _TELLING_S, 1)
             self.facts["loading"] = parts = meter.loading(trial.lab.folder)
             told = "; ".join(f"{name}: {p['least']} to {p['most']} on {p['machines']}" for name, p in parts.items())
@@ -165,9 +173,11 @@ class Run:
                 "filling": lambda: self.facts.update(filling=steps.fill()),
                 "warm_up": steps.warm_up,
                 "steady": lambda: steps.steady(course.steady_s),
-                "emergency": lambda: steps.lose_the_writer(course.lag_s, course.limits_s["comparing"]),
                 "switches": lambda: steps.switch(course.switches),
                 "machines": steps.lose_machines,
+                "emergency": lambda: steps.lose_the_writer(
+                    course.lag_s, course.limits_s["comparing"], away_until_compared=course.away_until_compared
+                ),
                 "ceiling": lambda: steps.raise_reads(course.p99_ms, _CEILING_TIMES * course.reads),
                 "compared": steps.judge_the_comparison,
             }

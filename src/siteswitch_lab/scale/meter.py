@@ -30,6 +30,9 @@ _WARNING = re.compile(r'^.*\b(?:WARN|WARNING|ERROR|FATAL|PANIC|Traceback|level":
 _FINISHED = re.compile(
     r'^\{"time":([\d.]+),.*"message":"cell (\d+): (\w+) finished(?: \(scrub \w+ (\w+) \d+( \w+)?)?', re.MULTILINE
 )
+_TOLD = re.compile(r'^\{"time":([\d.]+),.*"level":"info".*"message":"(.{0,400})', re.MULTILINE)
+"""What the product says of its own work, such as how long each part of a cell's took."""
+_LINES_TOLD = 200
 _NUMBERS = re.compile(r"\d+")
 _LOG_BYTES = 1 << 20
 _KINDS_OF_WARNING = 8
@@ -59,6 +62,7 @@ class _Meter:
             "loaded_at": timings.stat().st_mtime if timings.exists() else None,
             "samples": self._counters.take(),
             "finished": [(walk + store or what, int(cell), float(at)) for at, cell, what, walk, store in found],
+            "told": [(name, *line) for name, text in logs.items() for line in _TOLD.findall(text)[:_LINES_TOLD]],
             "warnings": [warning for name, text in logs.items() for warning in _warnings(name, text)],
         }
 

@@ -1,6 +1,5 @@
 """A large run's figures beside their targets, from its record alone."""
 
-import zlib
 from collections import Counter
 from pathlib import Path
 from typing import Any
@@ -17,6 +16,8 @@ from siteswitch_lab.scale.steps import PLANTED, SKEWS
 
 _WHOLE_RATE = 0.999
 """Reads are counted by whole seconds on many machines, so the count of a wholly served load varies this much."""
+_ALONE = "survivor", "survey", "restart", "rejoin"
+"""The phases in which one site takes every read."""
 LINK = Link(0.08, 125e6)
 """The target's link: 80 ms and 1,000 Mbit/s."""
 
@@ -49,7 +50,7 @@ def _lines(path: Path) -> list[Figures]:
 def _other_cells(phase: Figures, writes: list[Call], cells: int) -> Figures:
     """The cells that lost no machine. Their reads are taken to be their even share of all."""
     hit, reads = phase["cells_hit"], phase["reads"]
-    others = [call for call in writes if zlib.crc32(f"{call.kind}/{call.key}".encode()) % cells not in hit]
+    others = [call for call in writes if call.cell(cells) not in hit]
     due = (reads["answered"] + reads["errors"]) * (1 - len(hit) / cells)
     failed = max(0, reads["errors"] - sum(reads["errors_by_cell"].get(str(cell), 0) for cell in hit))
     return {
@@ -103,6 +104,9 @@ def _table(phases: Figures, emergency: Figures, facts: Figures) -> Figures:
     table["reported_keys"] = {"value": emergency.get("reported_keys")}
     at_least("survivor_reads_per_second", rate, _at(phases, "survivor", "reads", "per_second"))
     at_most("survivor_read_p99_ms", 100, _at(phases, "survivor", "reads", "p99_ms"))
+    survivor = [phases[name]["reads"] for name in _ALONE if name in phases]
+    failed, answered = (sum(reads[count] for reads in survivor) for count in ("errors", "answered"))
+    at_least("survivor_reads_served", 0.995, _served(failed, failed + answered))
     at_most("rejoin_and_repair_seconds", 60, emergency.get("repair_seconds"))
     at_most("stores_compared_seconds", 300, _at(phases, "compared", "compared_after_seconds"))
     table["stores_compared_seconds"]["met"] &= bool(_at(phases, "compared", "under_load_throughout"))

@@ -49,6 +49,7 @@ _AFTER_FAILOVER_S = 10
 _PLANTING_S = 2
 _RECORDING_S = 2
 _RESTARTING_S = 300
+_REPEATED_REJOINS = 2
 PLANTED = 5
 """So many of the last files are removed from the survivor. The edits leave them alone, and list none of them."""
 _DOWN_S = 30
@@ -183,9 +184,9 @@ class Steps:
             for _ in range(times):
                 self.switches.move("switches")
 
-    def lose_the_writer(self, lag_s: float, comparing_s: float) -> None:
+    def lose_the_writer(self, lag_s: float, comparing_s: float, *, away_until_compared: bool) -> None:
         """That site is then repaired. The next step begins once the survivor's stores have been compared, or else
-        `comparing_s` after the failover."""
+        `comparing_s` after the failover. A comparison walks the links only while some finding is still open."""
         trial, old, stalled = self._trial, self._trial.writer, COPIED_STORES if lag_s else ()
         self._resume()
         survivor = trial.target.other(old)
@@ -205,21 +206,25 @@ class Steps:
         self._comparison = failover, planted, (comparing := self._side.submit(self._await_comparison, failover))
         with self.phases.measured("survivor", down=old):
             time.sleep(_AFTER_FAILOVER_S)
-        with self.phases.measured("survey_and_restart", down=old):
+        with self.phases.measured("survey", down=old):
             if self._plan.options.lags:
                 with control.holding(trial.lab.folder, [old]):
                     pass  # What the dead site sent, and the links still hold, is lost.
             # The survey takes its keys from the record, which has a write only once its client has given up on it.
             time.sleep(max(0, failover.end + TIMEOUT_SECONDS + _RECORDING_S - trial.now()))
             trial.survey(failover)
+            if away_until_compared:
+                wait([comparing], max(0, failover.start + comparing_s - trial.now()))
+        with self.phases.measured("restart", down=old):
             self._restore_power()
             unstall(trial, *stalled)
-        filling = self._side.submit(self.wait_for_filling)
+        serving, restarted = dict[str, float](), trial.now()
+        self._side.submit(self.wait_for_filling, serving)
         with self.phases.measured("rejoin", down=old) as figures:
             self._rejoin(figures)
         with self.phases.measured("filling_and_comparing") as figures:
-            figures |= filling.result()
-            wait([comparing], max(0, failover.start + comparing_s - trial.now()))
+            wait([comparing], max(1, failover.start + comparing_s - trial.now()))
+            figures |= {"waited_from": restarted, "serving_at": serving.copy()}
 
     def _rejoin(self, figures: Figures) -> None:
         """A cell has caught up once it holds all that had been acknowledged when the rejoin was ordered."""
@@ -228,7 +233,7 @@ class Steps:
         watch = catching_up.watch(trial.lab.folder, trial.standby, through, trial.now, ended.is_set)
         watching = self._side.submit(asyncio.run, watch)
         try:
-            trial.rejoin()
+            trial.rejoin(repeats=_REPEATED_REJOINS)
         finally:
             ended.set()
             figures["caught_up_at"] = watching.result()
@@ -242,7 +247,12 @@ class Steps:
                 self._crowd.set_rate(0)
                 self._stop_editing()
                 trial.lift_lags()
-                figures["compared_after_seconds"] = comparing.result()
+                try:
+                    figures["compared_after_seconds"] = comparing.result()
+                finally:
+                    seconds = figures.get("compared_after_seconds")
+                    end = failover.start + seconds if seconds else trial.now()
+                    trial.note(Step("comparison", "failover", [], failover.start, end, result={"ended": bool(seconds)}))
                 lines = {(line.kind, line.key) for line in trial.report(failover).findings}
                 figures["planted_found"] = len(lines & planted)
                 trial.expect(lines >= planted, "the report lists the planted losses", planted - lines)
@@ -267,15 +277,15 @@ class Steps:
         """How long after the command the survivor's stores had been compared with its rows."""
         trial, operation = self._trial, str(failover.result["operation"])
         while not self._ended.is_set():
-            with suppress(LabError):  # It goes on through switches and lost machines.
+            with suppress(LabError):
                 if trial.lab.run("report", "--operation", operation)[1].get("stores_verified"):
                     return round(trial.now() - failover.start, 1)
-            self._ended.wait(5)
+            self._ended.wait(2)
         return None
 
     def lose_machines(self) -> None:
         """Switches follow one another while they go, so that one is hit."""
-        trial = self._trial
+        trial, first_writer = self._trial, self._trial.writer
         lost = [node for node in self._victims() if node.role != "meter"]
         self._resume()
         trial.lift_lags()  # With a machine gone it takes seconds, in which the switches would miss the cut.
@@ -300,7 +310,9 @@ class Steps:
         with self.phases.measured("machines_return"):
             self._restore_power()
             trial.settle()
-            if struck:  # That order must stand in no later one's way.
+            # No order that the loss hit may stand in a later one's way. The site whose web machine is filling again
+            # then writes, so an emergency leaves the other.
+            if struck or trial.writer == first_writer:
                 ready = self.switches.standby_is_ready
                 wait_for(trial.lab.folder, "the standby to be ready", ready, seconds=RECOVERY_SECONDS)
                 self.switches.move("machines_return")

@@ -4,7 +4,8 @@ import base64
 import json
 import shlex
 import sys
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -75,6 +76,15 @@ class Patroni(Database):
 
     def leader(self) -> str:
         return self._member("role", "leader")
+
+    @contextmanager
+    def patient(self) -> Iterator[None]:
+        """Meanwhile no replica takes over from a primary that is only slow to answer, which would end a bulk load."""
+        self.control("edit-config", "--set", "detection_seconds=600")
+        try:
+            yield
+        finally:
+            self.control("edit-config", "--set", "detection_seconds=null")
 
     def control(self, *words: str) -> None:
         """Runs patronictl."""
