@@ -138,7 +138,8 @@ async def test_transactions_that_delete_different_rows_all_commit_and_each_chang
     async def token():
         return (await opened.view()).tokens["table:counters"]
 
-    tokens = [await token()]
+    of_repairs = "SELECT * FROM siteswitch_tables.removals WHERE kind = '(repairs)'"
+    tokens, repairs = [await token()], await app.rows(app.writer, of_repairs)
     async with snapshot(app, opened) as first:
         await first.execute("DELETE FROM counters WHERE id = 1")
         async with snapshot(app, opened) as second:
@@ -148,10 +149,8 @@ async def test_transactions_that_delete_different_rows_all_commit_and_each_chang
     assert await app.agree("counters") == ["(3,0)"] and len(set(tokens)) == 3
     async with snapshot(app, opened) as third:
         await third.execute("DELETE FROM counters")
-    assert await app.rows(app.writer, "SELECT count(*) FROM siteswitch_tables.removals WHERE kind <> '(repairs)'") == [
-        (1,)
-    ]
-    assert len(await app.rows(app.writer, "SELECT FROM siteswitch_tables.removals WHERE kind = '(repairs)'")) <= 1
+    assert await app.rows(app.writer, of_repairs) == repairs  # An earlier test's, if any.
+    assert await app.rows(app.writer, "SELECT count(*) FROM siteswitch_tables.removals") == [(1 + len(repairs),)]
 
 
 async def test_a_key_that_came_and_went_is_refused_before_the_journal_hears_of_it(app, opened, monkeypatch):

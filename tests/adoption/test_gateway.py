@@ -468,12 +468,12 @@ async def test_a_new_writer_serves_neither_a_draft_nor_its_old_cache(app, gatewa
     await app.until(lambda: app.rows("west", "SELECT name FROM siteswitch_tables.unplaced WHERE state = 'crowded'"))
     app.must_refuse("switch", "--to", "west")
     with redis.Redis.from_url(cache_url(app.lab, "west")) as cache:
+        jam = "west application's cache"
+        wait_for(app.lab.folder, "a sound cache", lambda: jam not in json.dumps(app.must("status")["sites"]["west"]))
         # With a marker of another type, every try to empty the cache fails.
         cache.pipeline().set("page", "old").delete(MARKER).lpush(MARKER, "jammed").execute()
         # Until the gateway has told the controllers of that, a failover could end either way.
-        jam = "west application's cache"
-        wait_for(app.lab.folder, "news of the cache", lambda: "WRONGTYPE" in json.dumps(app.must("status")["sites"]))
-        wait_for(app.lab.folder, "the cache's name", lambda: jam in json.dumps(app.must("status")["sites"]["west"]))
+        wait_for(app.lab.folder, "news of the cache", lambda: jam in json.dumps(app.must("status")["sites"]["west"]))
         failover = app.fail_over(outcome="needs_attention")
         assert failover["complete"]
         assert jam in failover["reason"]

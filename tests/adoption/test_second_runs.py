@@ -67,6 +67,7 @@ def moved(app, django_site, tmp_path_factory):
         (django_site.code / f"wiki/migrations/{name}.py").write_text(text)
         before = name
     django_site.manage("east", "migrate")
+    write(app, django_site, "INSERT INTO wiki_page VALUES ('Earliest', 'text')")
     app.replace_scribe()  # What the old writer wrote in a later epoch has been through the migrations too.
     write(app, django_site, "INSERT INTO wiki_page VALUES ('Early', 'text')")
     app.must("adopt")
@@ -119,7 +120,7 @@ async def test_adopt_puts_back_the_rows_that_an_earlier_release_let_plain_sql_co
     """Each site takes a row while it is the writer: the first after its run, and the second before."""
     tenfold = "SET event_triggers = off; ALTER TABLE wiki_prices ALTER price TYPE bigint USING price * 10"
     await app.sql(app.writer, tenfold)
-    write(app, moved, "INSERT INTO wiki_prices VALUES (4, 5)")
+    write(app, moved, "INSERT INTO wiki_prices VALUES (4, 5), (6, 70)")
     app.replace_scribe()
     write(app, moved, "UPDATE wiki_prices SET price = 50 WHERE id = 4")
     app.fail_over("needs_attention")
@@ -127,7 +128,7 @@ async def test_adopt_puts_back_the_rows_that_an_earlier_release_let_plain_sql_co
     await app.sql(app.writer, tenfold)
     app.rejoin()
     app.must("adopt")
-    assert await app.agree("wiki_prices") == ["(1,10000)", "(2,3000)", "(3,7000)", "(4,50)", "(5,60)"]
+    assert await app.agree("wiki_prices") == ["(1,10000)", "(2,3000)", "(3,7000)", "(4,50)", "(5,60)", "(6,70)"]
 
 
 async def test_a_new_writer_serves_no_row_that_plain_sql_has_converted_twice(app, moved):

@@ -106,7 +106,7 @@ def test_running_it_again_changes_only_what_the_edit_asks_for(hosts, out):
     assert changed(first, contents(out)) & {name for name in first if name.startswith("secrets/")} == {
         f"secrets/machine.{name}.{ending}" for name in ("witness", "west-c") for ending in ("pem", "key")
     }
-    assert not (out / "machines/west-c").exists()
+    assert not (out / "machines/west-c").exists() and not list(out.glob("secrets/machine.west-c.*"))
     assert config.load(out / "siteswitch.toml").find("witness-keeper")[2].address == "[2001:db8::7]:7100"
 
 

@@ -73,6 +73,7 @@ def start(stack, root, log):
             line = re.search(r"ExecStart=(.*)", (root / f"etc/systemd/system/{found[1]}.service").read_text())[1]
             line = line.replace("%i", found[2]).replace("${STATE_DIRECTORY}", f"/var/lib/siteswitch/{found[2]}")
             command = [f"{root}{word}" if word.startswith("/") else word for word in shlex.split(line)]
+            assert Path(command[0]).stat().st_mode & 0o555 == 0o555 and Path(command[0]).read_text().startswith("#!/")
             # Its interpreter too is named as the booted machine would see it.
             [interpreter] = re.findall(r'(?<=[!\s"])/opt/[^\s"]*/python[\d.]*', Path(command[0]).read_text())
             process = stack.enter_context(subprocess.Popen([f"{root}{interpreter}", *command], stdout=log, stderr=log))

@@ -21,6 +21,7 @@ from siteswitch_lab.simulation.run import run_script
 FILE, PAGE = FILES[1], PAGES[1]
 """The recovery writes to neither."""
 OPENING_STATE = Ballot.opening_state
+_HOLD = horizon.is_retaining, horizon._RECORDED_FROM_LEVEL
 
 
 async def write(clients, key=FILE, site="east", **changes):
@@ -38,6 +39,15 @@ def acknowledge_early(patch):
 def erase_as_an_earlier_release(patch):
     """Up to 0.7.0, only a failover's report stopped the erasing. Those keepers run on while an upgrade rolls."""
     patch.setattr(horizon, "is_retaining", lambda state: bool(state.failover))
+
+
+async def await_erasure(is_erased):
+    """Under an earlier release's rule it must come. Under this one's it gets as long, and must not."""
+    if (horizon.is_retaining, horizon._RECORDED_FROM_LEVEL) == _HOLD:
+        await asyncio.sleep(30)
+        assert not is_erased(), "erased during a recovery"
+    else:
+        await until(is_erased)
 
 
 def open_as_an_earlier_release(*arguments):

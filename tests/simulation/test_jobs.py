@@ -317,7 +317,28 @@ async def lose_the_controller_during_the_drain(world, clients, faults, operator)
     assert [job.site for job in jobs] == ["east", "west"]
 
 
-@pytest.mark.parametrize("script", [abort_while_a_job_is_slow_to_stop, lose_the_controller_during_the_drain])
+async def lose_the_controller_once_the_jobs_have_stopped(world, clients, faults, operator):
+    await (jobs := Jobs(world)).run_at("east")
+    order = asyncio.create_task(operator.order(Switch("west")))
+    await until(lambda: jobs[0].asked)
+    with faults.lagging("blobs", 15):  # The drain now outlasts the job, and the controller.
+        await write(clients, FILE)
+        await until(lambda: jobs[0].end + 2 < world.loop.now)
+        world.kill("west-controller-0")
+        await jobs.run_at("west")
+    world.start("west-controller-0")
+    await order
+    assert ([job.site for job in jobs], jobs.gap_s > 10) == (["east", "west"], True)
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        abort_while_a_job_is_slow_to_stop,
+        lose_the_controller_during_the_drain,
+        lose_the_controller_once_the_jobs_have_stopped,
+    ],
+)
 def test_jobs_stay_stopped_for_just_as_long_as_their_switch_runs(script):
     assert run_script(script, Layout()).offences == []
 

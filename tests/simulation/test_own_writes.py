@@ -107,6 +107,19 @@ async def read_after_a_switch_that_a_frozen_process_missed(mark, world, clients,
     assert (await switching).outcome == "done"
 
 
+async def read_after_a_switch_that_began_beside_a_frozen_process(mark, world, clients, faults, operator):
+    await asyncio.sleep(4)
+    world.loop.pause(world.process(OLD))
+    switching = asyncio.create_task(operator.order(Switch("west")))
+    await until(lambda: world.state().writer == "west")
+    with faults.lagging("rows", 1), deaf(world):
+        put = await first_put(clients)
+        world.loop.resume(world.process(OLD))
+        await clients.read_back(put, OLD, mark)
+        assert (await clients.read_back(put, NEW, mark)).found.version == put.version
+    assert (await switching).outcome == "done"
+
+
 @contextlib.asynccontextmanager
 async def cut_off_at_the_opening(place, world, faults, operator):
     """Yields the switch, once the heir has sent its opening."""
@@ -149,6 +162,7 @@ MOVES = [
     read_after_a_failover,
     read_after_a_switch,
     read_after_a_switch_that_a_frozen_process_missed,
+    read_after_a_switch_that_began_beside_a_frozen_process,
     read_after_a_switch_whose_opening_was_slow,
     read_after_a_switch_that_the_old_site_missed,
 ]
@@ -207,6 +221,7 @@ def no_recall(patch):
         (nobody_is_asked, partial(read_after_a_failover, "no epoch")),
         (nobody_is_asked, partial(read_after_a_failover, "gateway")),
         (nobody_is_asked, delete_after_a_failover),
+        (nobody_is_asked, partial(read_after_a_switch_that_a_frozen_process_missed, "epoch")),
         (the_leader_lease_never_ends, partial(read_after_a_failover, "no epoch")),
         (own_keeper_is_enough, partial(read_after_a_failover, "no epoch")),
     ],
@@ -260,7 +275,8 @@ def note_calls(world, kinds, caller):
 async def read_at_the_writer(world, clients, faults, operator):
     epoch = epoch_of(await write(clients, PAGE))
     calls, began = note_calls(world, Lead | Peek, OLD), world.loop.now
-    assert await answers(world, OLD, epoch)
+    assert await answers(world, OLD, epoch) and calls == [("east-scribe-0", Lead)]
+    assert await answers(world, OLD, epoch) and len(calls) == 1  # It has the leader lease now.
     for _ in range(100):
         assert await answers(world, OLD) and await answers(world, OLD, epoch + 100)
         await asyncio.sleep(0.01)

@@ -9,7 +9,7 @@ from unittest import mock
 
 import pytest
 from msgspec.structs import replace
-from steps import erase_as_an_earlier_release, until
+from steps import await_erasure, erase_as_an_earlier_release, until
 
 from siteswitch.adoption.connections import carrying
 from siteswitch.operations import rejoin
@@ -126,10 +126,10 @@ async def refuse_at_one_site_what_its_rival_applies(world, clients, faults, oper
 
 
 async def rejoin_once_collected(world, operator, site, transaction):
-    """The rejoin's steps after the catching up wait until the journal no longer has the transaction."""
+    """The rejoin's steps after the catching up wait until the journal may no longer have the transaction."""
 
     async def recall_once_collected(*arguments, recall=rejoin.recall_voided):
-        await until(lambda: world.journal_start() > transaction.revisions[-1].version)
+        await await_erasure(lambda: world.journal_start() > transaction.revisions[-1].version)
         await asyncio.sleep(2)
         await recall(*arguments)
 
@@ -268,6 +268,7 @@ def voided_places_not_recalled(patch):
 )
 def test_transactions_stay_whole_with_each_safeguard_and_do_not_without(monkeypatch, remove, script, layout):
     if script in (apply_a_transaction_in_the_rival_s_void_range, delete_a_row_in_the_rival_s_void_range):
+        assert run_script(partial(warmed_up, script), layout).offences == []
         erase_as_an_earlier_release(monkeypatch)
     assert run_script(partial(warmed_up, script), layout).offences == []
     remove(monkeypatch.setattr)

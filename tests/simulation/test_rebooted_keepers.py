@@ -7,7 +7,7 @@ from functools import partial
 from unittest import mock
 
 import pytest
-from steps import FILE, PAGE, refuse, until, write
+from steps import FILE, PAGE, await_erasure, refuse, until, write
 from test_carried import BARE, CARRYING, WAITING, offences
 from test_old_disks import put_back
 
@@ -102,7 +102,7 @@ async def rejoin_after_a_long_outage(changes, scene):
     [line] = scene.world.storage.sites["west"].findings()
 
     async def once_collected(means, keys, real=Means.stranded):
-        await until(lambda: scene.world.journal_start() > line.version)
+        await await_erasure(lambda: scene.world.journal_start() > line.version)
         return await real(means, keys)
 
     scene.ending.enter_context(mock.patch.object(Means, "stranded", once_collected))
@@ -113,7 +113,8 @@ async def rejoin_after_a_long_outage(changes, scene):
 @pytest.mark.parametrize(
     ("changes", "layout"), [(BARE, CARRYING), ({}, WAITING), ({}, CARRYING)], ids=["bare", "carried", "early"]
 )
-def test_it_tells_which_puts_were_early_though_the_journal_has_been_collected(monkeypatch, changes, layout):
+def test_it_tells_which_puts_were_early_whether_or_not_the_journal_has_been_collected(monkeypatch, changes, layout):
+    assert offences(partial(rejoin_after_a_long_outage, changes), replace(layout, journal_records=50)) == []
     monkeypatch.setattr(horizon, "_RECORDED_FROM_LEVEL", LEVEL + 1)  # Only while an upgrade rolls can it have been.
     assert offences(partial(rejoin_after_a_long_outage, changes), replace(layout, journal_records=50)) == []
 

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 
-from steps import PAGE, erase_as_an_earlier_release, until, write
+from steps import PAGE, await_erasure, erase_as_an_earlier_release, until, write
 
 from siteswitch.protocol.operations import Failover, Rejoin
 from siteswitch_lab.simulation.layout import Layout
@@ -30,7 +30,7 @@ async def collect_a_row_while_alone(world, clients, faults, operator):
     await asyncio.sleep(3)
     with faults.stopped("west", "witness"):
         await operator.order(Failover("east", confirm_down=("west", "witness"), accept_missed_deletes=True))
-        await until(lambda: collected not in world.storage.sites["east"].rows[0].tables.revisions)
+        await await_erasure(lambda: collected not in world.storage.sites["east"].rows[0].tables.revisions)
     with without_auditors(world):  # So that the restarted database is first checked during the rejoin.
         with faults.stopped("east"):
             await asyncio.sleep(3)
@@ -40,5 +40,6 @@ async def collect_a_row_while_alone(world, clients, faults, operator):
 
 
 def test_a_row_that_the_rival_collected_is_no_sign_of_a_restore(monkeypatch):
+    assert run_script(collect_a_row_while_alone, Layout(revisions=1)).offences == []
     erase_as_an_earlier_release(monkeypatch)
     assert run_script(collect_a_row_while_alone, Layout(revisions=1)).offences == []

@@ -479,13 +479,18 @@ async def fail_over_while_the_guest_is_ahead_of_the_standby(world, clients, faul
         assert head and head.version == first
 
 
-def decided_by_the_source_alone(patch):
+def test_the_copy_itself_brings_what_lies_beneath_an_undecided_write(monkeypatch):
     async def no_rows(*_):
         """The guest's own comparison would make up for it."""
         yield None, 0
 
-    patch(copy, "_decided", lambda _, mark: mark)
-    patch(guest, "compare_rows", no_rows)
+    play(script := fail_over_while_the_guest_is_ahead_of_the_standby, BARE)
+    monkeypatch.setattr(guest, "compare_rows", no_rows)
+    play(script, BARE)
+    monkeypatch.setattr(copy, "_decided", lambda _, mark: mark)
+    monkeypatch.setattr(newcomers, "finish_moving", lambda *_: asyncio.sleep(0))
+    with pytest.raises(AssertionError):
+        play(script, BARE)
 
 
 async def void_what_the_guest_has(world, clients, faults, operator):
@@ -516,7 +521,6 @@ def no_word_on_silent_guests(patch):
     [
         (in_one_entry, split_as_the_seat_changes, CARRIED),
         (no_wait_for_the_marks, lose_the_writer_after_a_put_that_only_the_old_witness_has, CARRIED),
-        (decided_by_the_source_alone, fail_over_while_the_guest_is_ahead_of_the_standby, BARE),
         (no_guest_goes_astray, void_what_the_guest_has, BARE),
         (no_word_on_silent_guests, void_what_the_guest_has, BARE),
     ],

@@ -121,13 +121,17 @@ async def fail_over_behind(count, scene):
     assert rejoin.outcome == "done", rejoin.reason
     assert links.bytes_sent["west", "east"] - before < 3_000_000
     links.bytes_per_s = 0
+    ever = [line for site in world.storage.sites.values() for line in site.findings(each=True)]
+    assert {(line.operation, line.version) for line in ever if line.finding == "dangling"} == {
+        (failover.id, line.version) for line in lines
+    }
 
 
 @pytest.mark.parametrize("count", [8, 80])
 def test_a_failover_opens_and_reports_in_time_whatever_the_keepers_hold(count, monkeypatch):
     monkeypatch.setattr(carried, "_FETCHING_S", 20)
     found = offences(partial(fail_over_behind, count), replace(CARRYING, carry_bytes=ALL))
-    # The judge takes any line of a carried put for an offence. The script has checked that these are still arriving.
+    # The judge takes any line of a carried put for an offence. The script has checked that each was still arriving.
     assert [offence for offence in found if count < 50 or not offence[1].endswith("and yet lacked its body")] == []
 
 

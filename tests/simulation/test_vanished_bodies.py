@@ -88,7 +88,7 @@ def test_status_and_a_switch_know_of_it_until_it_is_repaired():
     assert offences(lose_a_third_with_no_source) == []
 
 
-async def restore_a_backup(world, clients, faults, operator):
+async def restore_a_backup(world, clients, faults, operator, only):
     await written(clients, FILES)
     blobs = world.storage.sites["west"].bodies["blobs"]
     beacons, objects = dict(blobs._beacons), await written(clients, many("blobs"))
@@ -96,7 +96,10 @@ async def restore_a_backup(world, clients, faults, operator):
     while await blobs.beacon("-shard-1") == current:  # So that the alarms come a second before the next look at it.
         await asyncio.sleep(0.01)
     blobs.lose(objects)
-    blobs._beacons = beacons
+    if only:
+        await blobs.set_beacon(beacons[only], only)
+    else:
+        blobs._beacons = beacons
     alarm = world.services["west-auditor-0"].handle(Suspect([key for key, _ in objects]))
     await world.ask("west-auditor-0", alarm, 5)
     await asyncio.sleep(5)
@@ -104,8 +107,9 @@ async def restore_a_backup(world, clients, faults, operator):
     assert not any("checked in full" in path for path in world.events.reached)
 
 
-def test_what_the_beacon_accounts_for_needs_no_full_check():
-    assert offences(restore_a_backup) == []
+@pytest.mark.parametrize("only", ["", "-shard-1"], ids=["all beacons", "the shared beacon"])
+def test_what_the_beacon_accounts_for_needs_no_full_check(only):
+    assert offences(restore_a_backup, only=only) == []
 
 
 async def remove_by_hand(world, clients, faults, operator, count):

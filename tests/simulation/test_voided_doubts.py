@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import copy
 
-from steps import FILE, PAGE, erase_as_an_earlier_release, until, write
+from steps import FILE, PAGE, await_erasure, erase_as_an_earlier_release, write
 from test_transactions import WEB, run
 
 from siteswitch.operations import rejoin
@@ -103,11 +103,11 @@ def test_a_rival_s_void_keeps_no_put_in_doubt_once_every_place_has_told_of_it():
 
 def test_the_writes_in_a_rival_s_void_reach_it_though_the_journal_has_been_collected(monkeypatch):
     """Seen in seed 239. The rival's marks pass over them, and the keepers may then collect them at once."""
-    erase_as_an_earlier_release(monkeypatch)
 
     async def script(world, clients, faults, operator):
         async def once_collected(site, state):
-            await until(lambda: site.journal.tip.start > last)
+            if state.voids:  # Not in the rejoin with which every run ends.
+                await await_erasure(lambda: site.journal.tip.start > last)
             await hand_over_voided(site, state)
 
         await transact(world, WEB, ["row-0", "row-1"])
@@ -135,4 +135,6 @@ def test_the_writes_in_a_rival_s_void_reach_it_though_the_journal_has_been_colle
         east, west = ([site.rows[0].head(key) for key in keys] for site in world.storage.sites.values())
         assert east == west and [head.deleted for head in east] == [False, True, False]
 
+    run(script, journal_records=20)
+    erase_as_an_earlier_release(monkeypatch)
     run(script, journal_records=20)
