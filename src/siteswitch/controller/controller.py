@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import time
 from collections.abc import Awaitable, Callable, Collection, Sequence
 from functools import partial
@@ -33,13 +34,14 @@ from siteswitch.protocol.keys import Key
 from siteswitch.protocol.links import unmet
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.auditors import Ping
-from siteswitch.protocol.messages.controllers import Changes, JobCheckIn, Start, Sync, Watch
+from siteswitch.protocol.messages.controllers import Changes, HoldSwitches, JobCheckIn, Start, Sync, Watch
 from siteswitch.protocol.messages.readiness import AskWaysIn, CheckIn, Guards, Process
 from siteswitch.protocol.operations import AnyOrder, Operation
 from siteswitch.protocol.versions import Version
 from siteswitch.protocol.ways_in import WaysIn, missing_jobs
 from siteswitch.recovery.losses.release import Releaser
 from siteswitch.recovery.report.unchecked import Reports
+from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import persist
 from siteswitch.scrub.scrubber import is_compared
@@ -64,6 +66,7 @@ class Controller:
         self._reports, self._guest = Reports(site), GuestWatch(site)
         self._runs: dict[str, Run] = {}
         self._repairing = asyncio.Lock()
+        self._switches_from = -math.inf
         self._orphans = Orphans(site, name, self._colleagues, self._survey, self._runs, self._launch)
 
     async def run(self) -> None:
@@ -112,7 +115,16 @@ class Controller:
                 return await self._casebook.changes(cursor, CHANGES)
             case Sync():
                 return await self._colleagues.pull()
+            case HoldSwitches(seconds):
+                return await self._hold_switches(seconds)
         raise Unreachable(f"a controller does not take {type(call).__name__}")
+
+    async def _hold_switches(self, seconds: float) -> bool:
+        """The scribes go on with a switch whose controller has just restarted, so the records count too."""
+        recorded = await notable(self._site)
+        if idle := all(each.outcome for each in (*recorded, *(run.operation for run in self._runs.values()))):
+            self._switches_from = clock.now() + seconds
+        return idle
 
     # Starting and following.
 
@@ -238,6 +250,9 @@ class Controller:
             raise
         except FAULTS:
             return Ended("refused", f"{self.site}'s database does not answer.", "Run `check`.")
+        is_switch = isinstance(run.operation.order, operations.Switch | operations.Rehearse)
+        if is_switch and not run.operation.part_of and (held_s := self._switches_from - clock.now()) > 0:
+            await asyncio.sleep(held_s)
         carry_out = partial(perform, observer=self._observer, repairing=self._repairing)
         work = self._site.tasks.spawn(hooks.around(run, carry_out))
         try:

@@ -17,6 +17,7 @@ from siteswitch.protocol.journal import State
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.auditors import Ping
 from siteswitch.protocol.messages.moves import Inquire, Progress
+from siteswitch.protocol.messages.scribes import STOLEN_FROM_LEVEL, Stolen
 from siteswitch.protocol.moves import MAX_PAUSE_S
 from siteswitch.protocol.versions import epoch_of
 from siteswitch.runtime import clock
@@ -26,6 +27,9 @@ from siteswitch.site import Site
 _SCRIBE_SILENT_S = 3.0
 OPEN_S = 240.0
 _ROUNDS, _ROUND_S = 4, 0.025
+_FROZEN_S = 0.5
+_AS_HEALTHY = 0.1
+"""Two machines are, if their hosts steal shares of their time that differ by less."""
 
 
 def expect_epoch(state: State, expected: int | None) -> None:
@@ -65,12 +69,13 @@ async def _has_switch_ended(run: Run) -> bool:
 
 
 async def _choose_scribe(run: Run) -> str | None:
-    """The one that already has this move; else, unless resuming, the one in office or the first that keeps up."""
+    """The one that already has this move; else, unless resuming, the one in office or the healthiest that keeps up."""
     site = run.site
     scribes = list(site.config.places[site.name].scribes)
     ask = partial(site.journal.ask, Inquire(run.operation.id), nodes=scribes)
     # A frozen one is soon passed over, but only for another that answers.
-    replies = await ask(0.5) or await ask(_SCRIBE_SILENT_S, bool)
+    replies, stolen = await asyncio.gather(ask(_FROZEN_S), _stolen(site, scribes))
+    replies = replies or await ask(_SCRIBE_SILENT_S, bool)
     if knows := [scribe for scribe in scribes if replies.get(scribe)]:
         return knows[0]
     if run.resumed:
@@ -80,7 +85,14 @@ async def _choose_scribe(run: Run) -> str | None:
     with contextlib.suppress(Unreachable):
         if site.journal.state.scribe in replies:
             return site.journal.state.scribe
-    return await _steadiest(site, sorted(replies, key=scribes.index))
+    shares = {scribe: stolen.get(scribe, 1) for scribe in scribes if scribe in replies}
+    return await _steadiest(site, [name for name in shares if shares[name] < min(shares.values()) + _AS_HEALTHY])
+
+
+async def _stolen(site: Site, scribes: list[str]) -> dict[str, float]:
+    """A starved machine answers a ping in time, since its host takes the time in short pieces."""
+    may_ask = len(scribes) > 1 and (state := site.journal.state_if_known()) and state.level >= STOLEN_FROM_LEVEL
+    return await site.journal.ask(Stolen(), _FROZEN_S, nodes=scribes) if may_ask else {}
 
 
 async def _steadiest(site: Site, scribes: list[str]) -> str:

@@ -28,6 +28,8 @@ class Forwarder:
     def __init__(self, site: Site, holder: Holder, sender: Sender) -> None:
         self._site, self._holder, self._sender = site, holder, sender
         self._scribes = list(site.config.places[site.name].scribes)
+        self._heir = self._scribes[0]
+        """The scribe that last took writes while the other site was known to be the writer."""
         beat = Beat(beat_s := paces.beat_s(len(site.config.places[site.name].relays)))
         self._bare, self._carried = (
             Batcher(site.tasks, self._intend, at_once=500, beat=beat, weigh=len, max_bytes=2_000) for _ in range(2)
@@ -46,7 +48,7 @@ class Forwarder:
         return await self._parcels.submit(call)
 
     async def _ship(self, calls: list[Ship]) -> Sequence[list[Carriage | None] | None]:
-        state, scribe = self._holder.state, self._in_office() or self._scribes[0]
+        state, scribe = self._holder.state, self._in_office() or self._heir
         shipped = await self._sender.ship(as_one(calls), scribe, state) if state else None
         bounds = accumulate((len(call.parcels) for call in calls), initial=0)
         return [shipped and shipped[start:end] for start, end in pairwise(bounds)]
@@ -70,14 +72,21 @@ class Forwarder:
         return [recorded and recorded[start:end] for start, end in pairwise(accumulate(map(len, calls), initial=0))]
 
     async def _intend(self, calls: list[list[Intent]]) -> Sequence[Admitted]:
-        # At the standby, the first scribe is the one that a switch is given to. It keeps the writes until it opens.
-        scribe, timeout_s = (ours, _CALL_S) if (ours := self._in_office()) else (self._scribes[0], _CALL_S / 2)
+        ours, message = self._in_office(), Intend([intent for call in calls for intent in call])
         try:
-            reply = await self._site.network.call(scribe, Intend([i for call in calls for i in call]), timeout_s)
+            reply = await (self._site.network.call(ours, message, _CALL_S) if ours else self._ask_the_heir(message))
         except Unreachable:
             reply = Admitted("unknown")
         spans = pairwise(accumulate(map(len, calls), initial=0))
         return [replace(reply, first=reply.first + start, dates=reply.dates[start:end]) for start, end in spans]
+
+    async def _ask_the_heir(self, call: Intend) -> Admitted:
+        """At the standby, the scribe that was given a switch keeps the writes until it opens. The others refuse."""
+        for scribe in sorted(self._scribes, key=lambda name: name != self._heir):
+            if (reply := await self._site.network.call(scribe, call, _CALL_S / 2)).answer != "not_me":
+                self._heir = scribe
+                break
+        return reply
 
     async def _settle(self, calls: list[list[tuple[Version, Fate]]]) -> Sequence[None]:
         for scribe in self._scribes:

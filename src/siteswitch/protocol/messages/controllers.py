@@ -28,6 +28,13 @@ class Sync(Call[None]):
     """Returns once the callee's casebook has everything that the other site's had."""
 
 
+class HoldSwitches(Call[bool]):
+    """From a spare that means to relieve a starved scribe. The reply is whether no operation is under way. If none is,
+    a switch that is ordered within these seconds begins only after them."""
+
+    seconds: float
+
+
 class JobCheckIn(Call[bool]):
     """From a `siteswitch run` to each controller of both sites. The reply says whether a switch wants its job stopped,
     and is held for a while unless that is news."""
