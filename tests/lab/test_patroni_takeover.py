@@ -19,7 +19,7 @@ import pytest
 
 from siteswitch_lab.binaries import prefix, program
 from siteswitch_lab.lifecycle import free_block
-from siteswitch_lab.servers.patroni_takeover import DETECTION_SECONDS, Processors, Suspicion
+from siteswitch_lab.servers.patroni_takeover import DETECTION_SECONDS, Processors, Silence, Suspicion
 from siteswitch_lab.servers.postgres import unprivileged
 
 pytestmark = pytest.mark.unrepaired
@@ -279,6 +279,48 @@ def test_a_silent_or_crawling_peer_is_given_up_and_one_with_short_pauses_is_not(
     assert not is_given_up("....++" * 1000)
 
 
+def drops_of_a_replica(answers):
+    silence = Silence()
+    given_up = [silence.tick(DETECTION_SECONDS, answered=each == "+", refused=each == "x") for each in answers]
+    return [tick for tick, (before, now) in enumerate(itertools.pairwise([False, *given_up]), 1) if now and not before]
+
+
+def test_a_replica_is_dropped_for_silence_and_not_for_being_slow():
+    assert drops_of_a_replica("+......." + "." * 100) == [8]
+    assert drops_of_a_replica("....+" * 100) == []
+    assert drops_of_a_replica(("." * 15 + "+") * 100) == [7]
+
+
+def test_commits_wait_for_a_slow_replica_only_so_long_and_not_at_all_once_it_refuses_connections():
+    slow = "." * 25 + "+"
+    assert drops_of_a_replica(slow + "." * 100) == [7, 26 + 50]
+    assert drops_of_a_replica(slow + "xxx") == [7, 26 + 3]
+    assert drops_of_a_replica(slow + "+" * 6000 + "." * 7) == [7, 6026 + 7]
+    assert drops_of_a_replica("." * 30 + "+" + "." * 7) == [7, 31 + 7]
+    assert drops_of_a_replica("xxx...+" + "." * 7) == [3, 7 + 7]
+
+
+async def test_a_crawling_replica_stays_synchronous_and_so_can_take_over(cluster):
+    async def crawl():
+        while True:
+            for number, seconds in ((signal.SIGSTOP, 0.9), (signal.SIGCONT, 0.1)):
+                cluster.signal("b", number)
+                await asyncio.sleep(seconds)
+
+    await cluster.pair()
+    async with Writers(cluster) as writers:
+        crawling = asyncio.create_task(crawl())
+        await cluster.ask("a", "PATCH", "config", {"detection_seconds": 3})
+        await cluster.until_logged("a", "no action", times=cluster.log("a").count("no action") + 12)
+        await writers.until_acknowledged("a")
+        assert "goes on without b" not in cluster.log("a")
+        cluster.lose_the_primary()
+        crawling.cancel()
+        cluster.signal("b", signal.SIGCONT)
+        await writers.until_acknowledged("b")
+        await writers.expect_all_at("b")
+
+
 def test_only_a_starved_machine_is_relieved_and_only_by_a_healthy_one_with_room():
     assert Processors(busy=0.8, stolen=2.7, spare=0.5).is_starved
     assert not Processors(busy=3.9, stolen=0.1, spare=0).is_starved
@@ -294,6 +336,7 @@ async def test_a_starved_primary_is_relieved_once_its_replica_has_room_and_no_lo
         await cluster.until_logged("b", "no action", times=cluster.log("b").count("no action") + 6)
         assert "takes over" not in cluster.log("b")
 
+    cluster.spend("a", user=0.8, idle=3.2)  # Or its first plea would count seconds in which it did no work.
     await cluster.pair()
     await cluster.ask("a", "PATCH", "config", {"starved_seconds": 2})
     async with Writers(cluster) as writers:

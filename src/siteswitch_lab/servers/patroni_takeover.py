@@ -3,6 +3,7 @@
 1. A node leads only on evidence that it has every acknowledged commit. Patroni goes by a node's name, but a server
    that has restarted may be on an old disk.
 2. A peer that is silent for `detection_seconds` is given up: the replica takes over, or the primary goes on alone.
+   So is a primary that crawls. A replica that is only slow stays synchronous, since no other can take over.
 3. A primary whose host has kept most of its processors' time for `starved_seconds` is given up too, if its replica's
    machine is healthy and has room for its work.
 4. So is a node whose log has stood still for 20 s with something to write, as when its disk hangs.
@@ -60,6 +61,8 @@ _WRITING = """SELECT %s, pg_current_wal_flush_lsn()::text FROM pg_stat_activity
 _TICK_S = 0.1
 _CALM_S = 2.0
 """A replica is not made synchronous again until it has been above suspicion for this long."""
+_SLOW_S, _SLOW_FOR_S = 2.5, 600.0
+"""The longest silence that shows a replica to be slow, and not away, and for how long that counts."""
 _FLIPS, _FLIPS_WITHIN_S = 3, 600.0
 """A node that has taken over this often lately waits twice as long before each further takeover."""
 _NOSYNC = {"nosync": True, "sync_priority": 0}
@@ -86,6 +89,32 @@ class Suspicion:
         limit = max(1, round(limit_s / _TICK_S))
         self._ticks = min(max(self._ticks + (-2 if answered else 3 if refused else 1), 0), limit + 2)
         return self._ticks >= limit
+
+
+class Silence:
+    """Only a replica's unbroken silence counts against it. Once it is dropped, the loss of the primary would stop all
+    writes until that returns, which is far worse than slow commits.
+
+    So one that has lately come back from a short silence may be silent for twice as long.
+    """
+
+    def __init__(self) -> None:
+        self._now = self._ticks = 0
+        self._was_refused = False
+        self._outlived: dict[int, int] = {}
+        """By the length of a silence, when the last such one ended. Both are in ticks."""
+
+    def tick(self, limit_s: float, *, answered: bool, refused: bool = False) -> bool:
+        """Whether the replica is now to be given up."""
+        self._now += 1
+        if answered:
+            if self._ticks <= round(_SLOW_S / _TICK_S) and not self._was_refused:
+                self._outlived[self._ticks] = self._now
+            self._ticks, self._was_refused = 0, False
+            return False
+        self._ticks, self._was_refused = self._ticks + (3 if refused else 1), self._was_refused or refused
+        lately = [ticks for ticks, at in self._outlived.items() if self._now - at < _SLOW_FOR_S / _TICK_S]
+        return self._ticks >= max(round(limit_s / _TICK_S), 0 if refused else 2 * max(lately, default=0))
 
 
 class Processors(NamedTuple):
@@ -133,12 +162,14 @@ class _Peer(threading.Thread):
         self.suspected, self.suspected_at = False, -math.inf
         self.log_end: tuple[float, _Position] | None = None
         """Its last answer, after the time at which it was asked."""
-        self._suspicion, self._answered, self._refused = Suspicion(), False, False
+        self._suspicion, self._silence, self._answered, self._refused = Suspicion(), Silence(), False, False
         self.start()
 
-    def tick(self, limit_s: float) -> None:
+    def tick(self, limit_s: float, *, leads: bool) -> None:
         answered, self._answered = self._answered, False
-        self.suspected = self._suspicion.tick(limit_s, answered=answered, refused=self._refused)
+        crawls = self._suspicion.tick(limit_s, answered=answered, refused=self._refused)
+        is_silent = self._silence.tick(limit_s, answered=answered, refused=self._refused)
+        self.suspected = crawls if leads else is_silent
         if self.suspected:
             self.suspected_at = time.monotonic()
 
@@ -418,7 +449,8 @@ class Ha(patroni.ha.Ha):  # type: ignore[misc]
         limit_s = _detection_s()
         flips = sum(at > time.monotonic() - _FLIPS_WITHIN_S for at in self._takeovers)
         for name, peer in self._peers.items():
-            peer.tick(limit_s * 2 ** max(0, flips + 1 - _FLIPS) if cluster.sync.leader_matches(name) else limit_s)
+            leads = cluster.sync.leader_matches(name)
+            peer.tick(limit_s * 2 ** max(0, flips + 1 - _FLIPS) if leads else limit_s, leads=leads)
             if peer.suspected and cluster.sync.matches(name) and self.is_leader():
                 self.wakeup()
         if self._should_take_over() or self.state_handler.state == PostgresqlState.RESTARTING:
