@@ -164,6 +164,7 @@ def _judge(record: Path, runs_folder: Path, link: account.Link, *, as_json: bool
 @click.option("--cells", type=click.IntRange(1, 8), default=2, show_default=True)
 @click.option("--data-share", type=Finite(0.0003, 1), default=0.001, show_default=True, help="Of each cell's data.")
 @click.option("--missing", multiple=True, metavar="NODE", help="That node's machine never comes.")
+@click.option("--starve", multiple=True, metavar="NODE", help="That node's machine has 58% of its time stolen.")
 @click.option("--stall/--no-stall", default=True, help="Whether stores can lag and stall, which needs root and nft.")
 @options.runs_folder
 @options.as_json
@@ -173,6 +174,7 @@ def rehearse(
     cells: int,
     data_share: float,
     missing: tuple[str, ...],
+    starve: tuple[str, ...],
     stall: bool,
     runs_folder: Path,
     as_json: bool,
@@ -186,11 +188,12 @@ def rehearse(
                 lambda hosts: loopback.inventory_of(small, iter(ADDRESSES) if stall else hosts, lags=stall)
             )
         )
-        if unknown := {*missing} - {node.name for node in plan.nodes if node.host != plan.here}:
+        if unknown := {*missing, *starve} - {node.name for node in plan.nodes if node.host != plan.here}:
             raise UsageError(f"No other machine runs {', '.join(sorted(unknown))}.")
         absent = {node.host for node in plan.nodes if node.name in missing}
         hosts = list(dict.fromkeys(node.host for node in plan.nodes if node.host not in absent))
-        rehearsal = Rehearsal(scratch, stack, [*_SMALL_RUN, f"--lag-s={10 * stall}", *of_run])
+        starved = {node.host for node in plan.nodes if node.name in starve}
+        rehearsal = Rehearsal(scratch, stack, [*_SMALL_RUN, f"--lag-s={10 * stall}", *of_run], starved)
         if stall:
             rehearsal.wire(hosts)
         rehearsal.obey(hosts, out := runs.new_folder(runs_folder, "rehearsal"))

@@ -4,6 +4,7 @@ To stall its stores, each of its machines needs a network of its own. Those have
 between them.
 """
 
+import os
 import subprocess
 import sys
 import time
@@ -12,7 +13,8 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from siteswitch_lab.errors import LabError, UsageError
-from siteswitch_lab.folder import run
+from siteswitch_lab.folder import Folder, run
+from siteswitch_lab.scale import starving
 from siteswitch_lab.scale.power import Loopback, next_request
 from siteswitch_lab.waiting import in_parallel
 
@@ -21,9 +23,11 @@ ADDRESSES = [f"10.9.0.{number}" for number in range(2, 255)]
 
 
 class Rehearsal:
-    def __init__(self, folder: Path, stack: ExitStack, options: Sequence[str]) -> None:
+    def __init__(self, folder: Path, stack: ExitStack, options: Sequence[str], starved: Collection[str] = ()) -> None:
         """The folder is as `Loopback` has it, and the options are those of `bench fleet run`."""
         self._folder, self._stack, self._options = folder, stack, options
+        self._starved = starved
+        self._starving: dict[str, starving.Starving] = {}
         self._networks: dict[str, int] = {}
         self._runs: dict[str, subprocess.Popen[bytes]] = {}
 
@@ -55,9 +59,14 @@ class Rehearsal:
         words = ["bench", "fleet", "run", *Loopback(self._folder).options(host), f"--out={out}", *self._options]
         with (out / f"{host}.log").open("ab") as log:
             to = sys.stderr if is_heard else log
-            self._runs[host] = subprocess.Popen(self._python(host, "siteswitch", *words), stdout=to, stderr=to)
+            env = {**os.environ, **(starving.ENVIRONMENT if host in self._starved else {})}
+            self._runs[host] = subprocess.Popen(self._python(host, "siteswitch", *words), stdout=to, stderr=to, env=env)
+        if host in self._starved:
+            self._starving[host] = starving.Starving(Folder(self._folder / host), self._runs[host])
 
     def _turn_off(self, host: str) -> None:
+        if starved := self._starving.pop(host, None):
+            starved.end()
         self._runs[host].kill()
         self._runs[host].wait()
         run(self._python(host, "siteswitch_lab", "down", f"--dir={self._folder / host}"))

@@ -1,6 +1,7 @@
 """Skews the wall clock of a Python process that has this folder on its path. Monotonic clocks are left alone.
 
 The offset is in a mapped file, so a change is in force at once, in a paused process too.
+On a machine that a rehearsal starves, it also makes up the kernel's count of stolen time.
 """
 
 import ctypes
@@ -42,3 +43,8 @@ for _name, _function in _skewed.items():
 _members["now"] = classmethod(lambda kind, tz=None: kind.fromtimestamp(_read(), tz))
 _members["utcnow"] = classmethod(lambda kind: kind.now(datetime.UTC).replace(tzinfo=None))
 ctypes.pythonapi.PyType_Modified(ctypes.py_object(datetime.datetime))
+
+if _stolen := float(os.environ.get("SITESWITCH_LAB_STOLEN", "0")):
+    from siteswitch.runtime import clock
+
+    clock.machine_ticks = lambda: (round(100 * _stolen * clock.now()), round(100 * clock.now()))
