@@ -187,7 +187,6 @@ def plain_gateway(app, site):
         yield Bucket(app.lab, url, "media", (gateways.ACCESS_KEY, gateways.secret_key(app.lab)))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="A give-up brings back the older revision's ACL.")
 def test_giving_up_a_lost_change_to_private_does_not_make_the_file_public_again(app):
     """It leaves the lab with one site, so it comes last. The file is too large for the journal to carry."""
     configure(app, LIMIT)
@@ -203,5 +202,5 @@ def test_giving_up_a_lost_change_to_private_does_not_make_the_file_public_again(
         app.fail_over()
         assert app.report()["media", "withdrawn"]["finding"] == "lost"
         app.must("reconcile", "--give-up-on", lost)
-        if unsigned(at_left, "withdrawn") == (200, body):
-            pytest.fail("The file is served with no signature.")
+        assert (unsigned(at_left, "withdrawn")[0], at_left.read("withdrawn") == body) == (403, True)
+        assert app.report()["media", "withdrawn"]["note"].endswith("and made private")

@@ -4,6 +4,7 @@ from contextlib import suppress
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from siteswitch.protocol.keys import Revision
 from siteswitch.protocol.originals import Original, original_of
@@ -53,6 +54,15 @@ def described(data: bytes | Original, digest: bytes) -> Description:
 def record_of(revision: Revision) -> Original | Description | None:
     """The part of its row that has its date. None unless it came through the gateway or from an adopted bucket."""
     return (original_of(revision.data) or recorded(revision.data, revision.body.digest)) if revision.body else None
+
+
+def is_public(revision: Revision) -> bool:
+    return bool((record := record_of(revision)) and record.public)
+
+
+def made_private(revision: Revision) -> Revision:
+    record = record_of(revision)
+    return replace(revision, data=replace(record, public=False).data()) if record and record.public else revision
 
 
 def date_of(revision: Revision | None) -> int:

@@ -18,6 +18,7 @@ from siteswitch.protocol.findings import OPEN, End, Ending
 from siteswitch.protocol.journal import Intent, Loss, State
 from siteswitch.protocol.keys import Head, Revision, Write
 from siteswitch.protocol.lost_writes import DELETED, GIVEN_UP, OVERRULED, Case, Dossier
+from siteswitch.protocol.objects import is_public, made_private
 from siteswitch.protocol.requests import choosing, replaying
 from siteswitch.protocol.transactions import is_row
 from siteswitch.protocol.versions import Version, show
@@ -126,8 +127,15 @@ def decide(finding: Finding, evidence: Evidence) -> Ending | Plan:
     origin = (intent.request and intent.origin) or intent.first_version
     waived = tuple(sorted(one for one in _accounted_for(evidence) | _resends_below(basis, evidence) if one > basis))
     revision = replace(revision, version=version, request=intent.request, origin=intent.origin, basis=basis)
+    if not contested and is_public(revision) and _precedes_a_give_up(version, evidence):
+        revision = made_private(revision)  # The write that is gone may have done that.
     write = Write(revision, None, intent.request or replaying(origin), origin, basis=basis, waived=waived)
     return Plan(write, intent, contested, without_body, bool(evidence.head and evidence.head.version > basis))
+
+
+def _precedes_a_give_up(version: Version, evidence: Evidence) -> bool:
+    ends = (evidence.known.end_of(later) or evidence.ends.get(later) for later in evidence.losses if later > version)
+    return any(end and end.state == "given_up" for end in ends)
 
 
 def _is_unproven(version: Version, evidence: Evidence) -> bool:

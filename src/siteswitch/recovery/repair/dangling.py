@@ -12,9 +12,11 @@ from siteswitch.protocol.cases import Finding, newest_by_key
 from siteswitch.protocol.findings import OPEN, Ending, by_key, end
 from siteswitch.protocol.keys import Head, Key, Link, Revision, Write
 from siteswitch.protocol.lost_writes import KEY_REMOVED
+from siteswitch.protocol.objects import is_public, made_private
 from siteswitch.protocol.requests import giving_up
-from siteswitch.protocol.versions import Version, show
+from siteswitch.protocol.versions import Version
 from siteswitch.recovery.repair.means import Means, over, runs_of_rows
+from siteswitch.recovery.repair.public_files import rolled_back, withdraw_beneath
 from siteswitch.replication.bodies import body_size, intents_of, missing_bodies
 from siteswitch.replication.restore import put_back
 from siteswitch.replication.trust.beacons import note_mended
@@ -64,7 +66,7 @@ async def make_whole(means: Means, findings: Sequence[Finding], at_peer: bool) -
         history = await here.shard(head.key).history(head.key, data=False)
         alike = [r.version for r in history if r.body == head.body and r.version <= found_at[head.key]]
         if alike and alike[0] < found_at[head.key]:
-            remedies.setdefault(head.key, Ending("given_up", f"rolled back to {show(alike[0])}"))
+            remedies.setdefault(head.key, rolled_back(alike[0], withdrawn=False))
 
     async def recall_rollbacks(rows: Rows, keys: list[Key]) -> None:
         if not means.give_up:
@@ -84,6 +86,8 @@ async def make_whole(means: Means, findings: Sequence[Finding], at_peer: bool) -
     await here.by_shard(deleted, lambda key: key, recall_removals)
     written = (key for key, head in heads.items() if head.body and head.version > found_at[key])
     await here.by_shard(written, lambda key: key, recall_rollbacks)
+    gone = (f for f in findings if f.is_loss and f.state == "given_up" and remedies.get(f.key) != OPEN)
+    remedies |= await withdraw_beneath(means, gone)
     behind = [f for f in findings if f.version < found_at[f.key] and remedies.get(f.key, OPEN).state == "given_up"]
     return Mended(remedies, links, await _replaced(means, findings, heads), await _spared(here, behind, found_at))
 
@@ -202,7 +206,10 @@ async def _last_resort(means: Means, revision: Revision, head: Head, ours: list[
         return OPEN
     older, body, bodiless = await _fallback(means, head)
     left = older or Revision(head.key, 0, deleted=True, data=request)
-    ending = Ending("given_up", f"rolled back to {show(older.version)}") if older else KEY_REMOVED
+    # Any write that it passes may have made the file private, and nothing shows that a lost one did not.
+    if withdrawn := is_public(left) and (bool(write.waived) or not all(map(is_public, [revision, *bodiless]))):
+        left = made_private(left)
+    ending = rolled_back(older.version, withdrawn=withdrawn) if older else KEY_REMOVED
     report = max(ours, key=lambda finding: finding.version).operation
     passed_over = [Finding(report, head.key, r.version, "dangling", (r.body.store,)) for r in bodiless if r.body]
     # A resend of one of these must not be told that it has been stored. The intent says so if the findings are lost.
