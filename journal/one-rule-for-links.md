@@ -13,7 +13,8 @@ A read first tries the cache, which can only say that a link is met.
 | Judge only the key as it is now, and drop the pin. | A standby would serve a page before its file had arrived. |
 | Never let an older revision stand in. | Each new logo would make every page answer 503 at the standby until it had crossed. |
 | Let it stand in, but check again at each read. | Every read of every such page would ask the database for as long as the blob store lagged. |
-| **Let it stand in at a standby, and have the failover's report post a notice.** | Chosen. A held page can be served from the opening until the report has come to its file. |
+| Let it stand in at a standby, and have the failover's report post a notice. | It was the design. A held page was served from the opening until the report had come to its file. |
+| **Have the promotion post one first, for every key above its store's watermark.** | [Chosen](bugs/held-page-outlived-its-file.md). |
 
 A page that waits only for an operator's choice has nothing left to repair. Keeping its line open would have ended each such rejoin as
 `needs_attention`, and nothing would have closed the line after the choice. A new state would have broken programs that read reports.

@@ -16,6 +16,7 @@ from siteswitch.guard.read import reads, renewing
 from siteswitch.guard.read.reads import Reader
 from siteswitch.protocol.lost_writes import dossiers
 from siteswitch.protocol.operations import Failover, Reconcile, Resolve
+from siteswitch.recovery import promote
 from siteswitch.recovery.report import cell
 from siteswitch.replication import follower
 from siteswitch.scrub import links
@@ -72,7 +73,8 @@ async def browse_after_the_loss(saved, scene):
         await scene.put(PAGES[2], "west")
 
 
-def no_notice_from_the_report(patch):
+def no_notice_from_the_failover(patch):
+    patch(promote, "doubt_keys", mock.AsyncMock())
     patch(cell, "doubt_keys", mock.AsyncMock())
     patch(Reader, "_missed", mock.AsyncMock())
 
@@ -89,7 +91,7 @@ def no_lines_for_pages(patch):
 @pytest.mark.parametrize(
     ("remove", "promise"),
     [
-        (no_notice_from_the_report, "no_wrong_data"),
+        (no_notice_from_the_failover, "no_wrong_data"),
         (no_marks_without_a_pin, "no_wrong_data"),
         (no_lines_for_pages, "complete_report"),
     ],
@@ -194,6 +196,7 @@ async def read_a_held_page_before_the_report(scene):
     return shown == {"unavailable"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/one-rule-for-links.md")
-def test_no_held_page_is_served_without_its_file_before_the_report_has_come_to_it():
+@pytest.mark.parametrize("most_named", [1, 100])
+def test_no_held_page_is_served_without_its_file_before_the_report_has_come_to_it(monkeypatch, most_named):
+    monkeypatch.setattr(promote, "_MOST_UNVERIFIED", most_named)
     assert holds(partial(play, read_a_held_page_before_the_report), CARRYING)
