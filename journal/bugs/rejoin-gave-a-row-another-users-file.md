@@ -6,7 +6,7 @@
 
 **Cause.** Django's storage did not ask whether a name had a lost upload that was yet to be settled.
 
-**Fix.** It judges the name as a link to that upload, so the file is unavailable for both rows until the conflict is settled. One of the two rows then has to be given its file again.
+**Fix.** It judges the name as a link to that upload, so the file is unavailable for both rows until the conflict is settled. One of the two rows then has to be given its file again. So a model's field now [takes no such name](row-served-with-a-missed-file.md).
 
 **Cost.** One more query for each `open`, `size` and `url`.
 

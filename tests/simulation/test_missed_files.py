@@ -12,6 +12,7 @@ from siteswitch.protocol.operations import Failover, Rejoin, Resolve
 from siteswitch_lab.simulation import application
 from siteswitch_lab.simulation.application import KIND, transact
 from siteswitch_lab.simulation.layout import Layout
+from siteswitch_lab.simulation.run import run_script
 
 ROW = KIND, "row-0"
 REPLACES = json.dumps({"notes": [{"kind": FILE[0], "name": FILE[1], "body": {"over": 1}}], "row": {}}).encode()
@@ -53,8 +54,13 @@ def test_a_name_is_contested_until_the_conflict_of_its_two_files_is_settled():
     assert holds(save_two_files_under_one_name, Layout())
 
 
-async def replace_a_rows_file(is_edited, world, clients, faults, operator):
-    """Whether the new file is served only with the row that came with it."""
+async def shown(clients):
+    reads = [await clients.read(FILE, site) for site in ("west", "east")]
+    return {read.found.version if read.found else read.outcome for read in reads}
+
+
+async def replace_a_rows_file(then, world, clients, faults, operator):
+    """The new file is served only with the row that came with it, unless an operator chooses so."""
 
     def noting(database, rows, *rest, real=application.Transaction):
         return real(database, [(*ROW, REPLACES)], *rest)
@@ -66,19 +72,44 @@ async def replace_a_rows_file(is_edited, world, clients, faults, operator):
             patch.setattr(application, "Transaction", noting)
             assert (await transact(world, "east-web-0", [ROW[1]])).outcome == "acknowledged"
         await write(clients, deleted=True)
-        await write(clients)
-    if is_edited:
+        lost = await write(clients)
+        if then == "east writes the row again":
+            assert (await transact(world, "east-web-0", [ROW[1]])).outcome == "acknowledged"
+    if then.startswith("west"):
         await asyncio.sleep(5)
         assert (await transact(world, "west-web-0", [ROW[1]])).outcome == "acknowledged"
     await rejoin(operator)
-    [line] = [line for line in world.storage.sites["west"].findings() if line.key == ROW]
-    return line.state == "restored" or await is_contested(world, "west")
+    line = max((line for line in world.storage.sites["west"].findings() if line.key == ROW), key=lambda f: f.version)
+    assert line.state == ("conflict" if then else "restored")
+    if then:
+        assert await shown(clients) == {"unavailable"}
+        keep = "current" if then.endswith("keeps its own") else "stranded"
+        assert (await operator.order(Resolve(FILE, keep))).outcome == "done"
+        await asyncio.sleep(2)
+    [version] = await shown(clients)
+    assert version == "absent" if then.endswith("keeps its own") else version > lost
 
 
 def test_a_rejoin_replays_the_rows_of_a_transaction_whose_files_it_replays():
-    assert holds(partial(replace_a_rows_file, False), Layout())
+    assert run_script(partial(replace_a_rows_file, ""), Layout()).offences == []
 
 
-@pytest.mark.xfail(strict=True, reason="A row that stays in conflict does not hold back its transaction's files.")
-def test_a_row_that_cannot_be_replayed_is_not_served_with_the_missed_transactions_file():
-    assert holds(partial(replace_a_rows_file, True), Layout())
+@pytest.mark.parametrize("then", ["west edits the row", "west edits it and keeps its own", "east writes the row again"])
+def test_a_row_that_cannot_be_replayed_is_not_served_with_the_missed_transactions_file(then):
+    assert run_script(partial(replace_a_rows_file, then), Layout()).offences == []
+
+
+async def ask_whether_every_name_is_known(world, clients, faults, operator):
+    def knows():
+        return world.ask("west-web-0", world.services["west-web-0"].absence.knows_every_name(), 10)
+
+    async with missed_by_west(faults, operator):
+        await write(clients)
+    assert not await knows()
+    await rejoin(operator)
+    await asyncio.sleep(5)
+    assert await knows()
+
+
+def test_a_site_that_went_on_alone_vouches_for_no_name_until_the_rejoin():
+    assert run_script(ask_whether_every_name_is_known, Layout()).offences == []

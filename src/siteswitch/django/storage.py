@@ -2,11 +2,13 @@
 
 import contextlib
 import io
+import posixpath
 import tempfile
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from functools import partial
 from gzip import GzipFile
+from pathlib import PurePosixPath
 from typing import Any, Self, TypeVar
 
 from django.conf import settings
@@ -188,6 +190,15 @@ class Storage(storage.Storage):
             guard().run(lambda opened: opened.absence.settle((self.kind, name), staged=staged))
         except Missing as error:
             raise _missing(str(error)) from error
+
+    def get_available_name(self, name: str, max_length: int | None = None) -> str:
+        """A row must not share its file's name with a row that this site has missed. While no name can be shown to be
+        free, a model's field gets a random one, as it would if its own were taken."""
+        if max_length and not guard().run(lambda opened: opened.absence.knows_every_name()):
+            folder, file = posixpath.split(name)
+            ending = "".join(PurePosixPath(file).suffixes)
+            name = posixpath.join(folder, self.get_alternative_name(file.removesuffix(ending), ending))
+        return super().get_available_name(name, max_length)
 
     def is_name_available(self, name: str, max_length: int | None = None) -> bool:
         """The name of a file that was given up stays taken, since a row may still have it.

@@ -61,6 +61,7 @@ def deciding(notes: Sequence[FileNote]) -> FileNote | None:
     return deletes[0] if deletes else replacement
 
 
-def notes_a_change(row: bytes) -> bool:
-    """Whether this data of an adopted row carries such a note. See `numbered` in the tables' carrying.sql."""
-    return row.startswith(b'{"notes"') and any("over" in note["body"] for note in json.loads(row)["notes"])
+def changed_files(row: bytes) -> list[Key]:
+    """Those for which this data of an adopted row carries such a note. See `numbered` in the tables' carrying.sql."""
+    notes = json.loads(row)["notes"] if row.startswith(b'{"notes"') else ()
+    return [(note["kind"], note["name"]) for note in notes if "over" in note["body"]]

@@ -26,6 +26,8 @@ TRANSITIONS: dict[tuple[FindingState, FindingState], str] = {
     ("restored", "open"): "the same version was found damaged again",
 }
 UNSETTLED: tuple[FindingState, ...] = ("open", "conflict")
+WITHOUT_ITS_ROW = "the transaction that replaced this file was not replayed, so keep the same side as for its rows"
+"""Ends the note of a file's conflict. The tombstone beneath it is part of that replacement, and is no answer."""
 _CHOSEN = 1 << 24
 _MOST_NAMED = 5
 
@@ -35,7 +37,7 @@ class Ending(NamedTuple):
 
     state: FindingState
     note: str = ""
-    """For people. A decision reads only that of `lost_writes.KEY_REMOVED`."""
+    """For people. A decision reads only that of `lost_writes.KEY_REMOVED`, and `WITHOUT_ITS_ROW`."""
     stranded: Version = 0
     reason: Reason | None = None
 

@@ -18,7 +18,7 @@ from collections.abc import Sequence
 from typing import Literal
 
 from siteswitch.protocol.cases import DAMAGE, Finding, FindingState, Reason
-from siteswitch.protocol.findings import End
+from siteswitch.protocol.findings import WITHOUT_ITS_ROW, End
 from siteswitch.protocol.journal import Intent, Loss, State
 from siteswitch.protocol.keys import Head
 from siteswitch.protocol.lost_writes import Case, Dossier, missed_a_delete
@@ -64,6 +64,8 @@ def _needed_no_outcome(put: Intent, state: State | None) -> bool:
 
 def _missed_the_head(put: Intent, conflict: Finding, head: Head, voids: Voids) -> bool:
     """That is a delete, or a write that a repair's copy has overtaken."""
+    if conflict.note.endswith(WITHOUT_ITS_ROW):
+        return False
     is_older = put.basis and (not put.origin or put.first_version < head.version)
     # Only a delete contests a known commit above the head, and its void may be on record at the other site.
     is_contested = conflict.finding == "lost" and head.last_delete

@@ -4,7 +4,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from itertools import pairwise
 
-from siteswitch.protocol.file_notes import notes_a_change
+from siteswitch.protocol.file_notes import changed_files
 from siteswitch.protocol.journal import Intent
 from siteswitch.protocol.keys import Head, Key, Revision
 from siteswitch.protocol.versions import Version
@@ -40,7 +40,7 @@ class Missed:
     @property
     def deletes_a_file(self) -> bool:
         """Its transaction does, as it does to replace one. The file's own key stands from the rejoin on."""
-        return bool(self.revision and not self.deletes and notes_a_change(self.revision.data))
+        return bool(self.revision and not self.deletes and changed_files(self.revision.data))
 
     def can_be_replayed(self, *, may_add: bool) -> bool:
         if self.deletes and not self.is_served:

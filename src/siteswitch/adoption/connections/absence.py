@@ -32,6 +32,11 @@ class Absence:
         state = self._lease.holder.state
         return bool(state and state.writer == self._site.name and state.promoted)
 
+    async def knows_every_name(self) -> bool:
+        """False while the other site may have saved files that this one has never heard of."""
+        await self._lease.regain()
+        return not (self._lease.holder.state and self._lease.holder.state.voids)
+
     async def is_lost(self, key: Key) -> bool:
         """Under the rules of a read: a site that is cut off, or has gone backwards, may not know of the loss."""
         await self._lease.regain()

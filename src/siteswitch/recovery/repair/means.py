@@ -20,6 +20,7 @@ from siteswitch.protocol.journal import UNCONFIRMED, Intent
 from siteswitch.protocol.keys import Condition, Head, Key, Result, Revision, Write
 from siteswitch.protocol.salvage import is_salvaged
 from siteswitch.protocol.versions import Version
+from siteswitch.recovery.repair.noted_files import NotedFiles
 from siteswitch.replication.downloads import Downloads
 from siteswitch.replication.parcels import carried_bodies, carries
 from siteswitch.replication.rendering import render
@@ -138,6 +139,10 @@ class Means:
             return [None] * len(revisions)
 
         return Batcher(self.site.tasks, copy_in, at_once=2, size=50, weigh=lambda one: len(one.data), sheds=True)
+
+    @cached_property
+    def noted_files(self) -> NotedFiles:
+        return NotedFiles(self.site.stores, self.everywhere)
 
     async def stranded(self, keys: Iterable[Key]) -> dict[Key, dict[Version, Revision]]:
         """At the sites that answer."""

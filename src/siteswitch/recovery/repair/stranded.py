@@ -15,7 +15,7 @@ from siteswitch.guard.write.writes import Receipt
 from siteswitch.payload import Payload
 from siteswitch.protocol import lost_writes, repair
 from siteswitch.protocol.cases import Finding
-from siteswitch.protocol.findings import OPEN, Ending, by_key, conflict_over, end, replayed
+from siteswitch.protocol.findings import OPEN, WITHOUT_ITS_ROW, Ending, by_key, conflict_over, end, replayed
 from siteswitch.protocol.journal import Intent, Loss
 from siteswitch.protocol.keys import Head, Key, Revision, Write
 from siteswitch.protocol.lost_writes import dossiers
@@ -167,6 +167,8 @@ async def replay_write(means: Means, plan: Plan, *, in_bulk: bool = False) -> En
     body = await means.body_of(revision := plan.write.revision)
     if revision.body and body is None:
         return None
+    if not plan.overtaken and await means.noted_files.lacks_its_row(revision):
+        return await _keep_as_conflict(means, revision, body, WITHOUT_ITS_ROW)
     try:
         receipt = await _write_over_original(means, plan.write, body, doubted=in_bulk and plan.overtaken)
     except ConditionFailed:
@@ -180,14 +182,16 @@ async def replay_write(means: Means, plan: Plan, *, in_bulk: bool = False) -> En
     return replayed(revision.version) if receipt else OPEN
 
 
-async def _keep_as_conflict(means: Means, revision: Revision, body: Payload | None = None) -> Ending | None:
+async def _keep_as_conflict(
+    means: Means, revision: Revision, body: Payload | None = None, why: str = ""
+) -> Ending | None:
     stores = means.site.stores
     if revision.body:
         if (body := body or await means.body_of(revision)) is None:
             return None
         await stores.bodies[revision.body.store].put((revision.key, revision.version), body)
     await means.copies.submit(revision)
-    return conflict_over(revision.version)
+    return conflict_over(revision.version, why)
 
 
 async def _write_over_original(means: Means, write: Write, body: Payload | None, *, doubted: bool) -> Receipt | None:
