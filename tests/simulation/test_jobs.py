@@ -376,6 +376,24 @@ async def delete_a_row_beneath_a_job(world, clients, faults, operator):
     return is_restarted
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A runner does not hear of a repair.")
 def test_a_job_is_restarted_once_a_rejoin_has_deleted_a_row_that_it_may_have_in_memory():
     assert holds(delete_a_row_beneath_a_job, Layout())
+
+
+async def rejoin_beside_a_job(missed, world, clients, faults, operator):
+    assert (await transact(world, "east-web-0", [ROW[1]])).outcome == "acknowledged"
+    async with missed_by_west(faults, operator):
+        assert (
+            await transact(world, "east-web-0", [ROW[1]], deletes=int(missed == "a delete"))
+        ).outcome == "acknowledged"
+    await (jobs := Jobs(world, ["west"])).run_at("west")
+    await rejoin(operator)
+    await asyncio.sleep(4 * GRACE_S)
+    await jobs.run_at("west")
+    assert [job.asked for job in jobs] == [True] * (missed == "a delete") + [False]
+    Jobs(world, ["east"])
+
+
+@pytest.mark.parametrize("missed", ["a delete", "an edit"])
+def test_a_rejoin_stops_a_job_gently_and_once_and_only_for_a_delete(missed):
+    assert run_script(partial(rejoin_beside_a_job, missed), Layout()).offences == []

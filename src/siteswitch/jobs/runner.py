@@ -14,6 +14,7 @@ from functools import partial
 from typing import Protocol
 
 from siteswitch.guard.lease import KeeperLink
+from siteswitch.protocol.journal import JOBS
 from siteswitch.protocol.leases import Holder
 from siteswitch.protocol.levels import LEVEL
 from siteswitch.protocol.messages.controllers import JobCheckIn
@@ -53,6 +54,8 @@ class Runner:
         self._confirmed: Version = 0
         self._job: Job | None = None
         self._job_tenure: str | None = None
+        self._job_began: Version = 0
+        """The journal's mark for `JOBS` by then."""
         self._kill_at = self._leased_until = math.inf
         self._lapsed = self._failed = False
         self._told_to_stop: dict[str, float] = {}
@@ -94,7 +97,12 @@ class Runner:
 
     @property
     def _stopping(self) -> bool:
-        return self._leaving or any(clock.now() < until for until in self._told_to_stop.values())
+        return self._leaving or self._is_outdated or any(clock.now() < until for until in self._told_to_stop.values())
+
+    @property
+    def _is_outdated(self) -> bool:
+        """The harness has deleted rows since the job began, which no part of the application has been told."""
+        return bool(self._job) and self._holder.required.get(JOBS, 0) > self._job_began
 
     def _may_start(self) -> bool:
         """An opening that is not yet safe may still give way to a later epoch of the old site's."""
@@ -129,6 +137,7 @@ class Runner:
         if not (self._may_start() and self._tenure == state.operation):
             return
         self._job, self._job_tenure, self._lapsed = self._launch(), state.operation, False
+        self._job_began = self._holder.required.get(JOBS, 0)
         self._kill_at = self._leased_until = math.inf
         log.info("%s writes in epoch %d, so the job starts", state.writer, state.epoch)
         self._enforce()

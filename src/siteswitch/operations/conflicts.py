@@ -21,7 +21,7 @@ from siteswitch.protocol.transactions import is_row, plain_data
 from siteswitch.protocol.versions import Version, show
 from siteswitch.recovery.losses.accounts import expect_whole
 from siteswitch.recovery.repair.means import Means, over, repair_writer
-from siteswitch.recovery.repair.missed_rows import is_withheld, release_references
+from siteswitch.recovery.repair.missed_rows import is_withheld, release_references, restart_jobs
 from siteswitch.recovery.repair.rows import keep_rows
 from siteswitch.recovery.report.actors import with_actors
 from siteswitch.runtime.faults import FAULTS
@@ -156,9 +156,15 @@ async def _settle(run: Run, order: operations.Resolve, conflicts: list[Finding],
             await claims.let_go(site, held)
         raise
     if not order.dry_run:
+        if is_row(order.key) and await _deletes(site, [conflict for conflict in held if conflict.version == kept]):
+            await restart_jobs(site)
         await site.stores.casebook.record([choose(c, epoch, kept=bool(kept)) for c in held if kept in (0, c.version)])
     if kept and order.keep == "current":
         raise Ended("refused", f"An earlier order has kept the stranded write {show(kept)}.", "See `explain`.")
+
+
+async def _deletes(site: Site, conflicts: Sequence[Finding]) -> bool:
+    return any([(row := await _row(site, conflict)) and row.deleted for conflict in conflicts])
 
 
 async def _kept_already(site: Site, conflicts: Sequence[Finding]) -> Version:
