@@ -41,6 +41,10 @@ async def problems(world):
     return " ".join(f"{one.where}: {one.problem}" for one in found)
 
 
+async def west_s_status(world):
+    return (await world.ask("east-controller-0", world.services["east-controller-0"].status(), 10)).sites["west"]
+
+
 async def fail_one_auditors_copies(world, clients, faults, operator):
     await asyncio.sleep(2)
     [sick] = (
@@ -57,13 +61,15 @@ async def fail_one_auditors_copies(world, clients, faults, operator):
     version, west = await write(clients), world.storage.sites["west"]
     await asyncio.sleep(10)
     assert f"{sick}: The copying of blobs has made no progress" in await problems(world)
+    assert not (standby := await west_s_status(world)).ready and "has made no progress" in standby.problems[0]
     failing = [sick]
     await asyncio.sleep(10)
+    assert (await west_s_status(world)).ready
     assert (FILE, version) in west.bodies["blobs"].objects
     world.storage.weather.hold = None
 
 
-def test_a_neighbour_takes_a_stuck_lane_and_check_names_it():
+def test_a_neighbour_takes_a_stuck_lane_and_check_and_status_name_it():
     assert run_script(fail_one_auditors_copies, Layout(auditors=2), 0).offences == []
 
 

@@ -239,3 +239,26 @@ async def reuse_a_key_for_other_bytes(world, clients, faults, operator):
 
 def test_an_idempotency_key_that_is_used_again_spoils_no_older_revision():
     assert run_script(reuse_a_key_for_other_bytes, Layout()).offences == []
+
+
+async def resend_what_both_sites_lost(world, clients, faults, operator):
+    def status_of():
+        return world.ask("east-controller-0", world.services["east-controller-0"].status(), 10)
+
+    faults.loses_data, change = True, replace(clients.new_put(FILE), idempotent=True)
+    first = await clients.write(change, "east")
+    await asyncio.sleep(3)
+    for site in world.storage.sites.values():
+        del site.bodies["blobs"].objects[FILE, first.version]
+    await operator.order(Audit())
+    assert ((status := await status_of()).open_findings, status.at_risk_keys) == (1, 0)
+    assert (await clients.write(change, "east", resend=True)).version == first.version
+    await asyncio.sleep(3)
+    assert (FILE, first.version) not in world.storage.sites["west"].bodies["blobs"].objects
+    assert (await status_of()).at_risk_keys == 1
+    assert (await operator.order(Reconcile())).outcome == "done"
+    assert (await status_of()).at_risk_keys == 0
+
+
+def test_status_counts_a_body_that_a_resend_has_put_back_at_the_writer_alone():
+    assert run_script(resend_what_both_sites_lost, Layout()).offences == []

@@ -121,7 +121,6 @@ async def name_a_bucket_that_was_never_copied(world, clients, faults, operator):
     return not is_ready
 
 
-@pytest.mark.xfail(strict=True, reason="Only a switch and `check` ask for proof of a first copy.")
 def test_status_calls_no_standby_ready_that_has_no_record_of_a_first_copy():
     assert holds(name_a_bucket_that_was_never_copied, BARE)
 

@@ -50,6 +50,7 @@ class Prober:
         self._bare: dict[str, Latest[list[str] | None]] = {
             n: Latest(site.tasks, partial(self._unprotected, p)) for n, p in self._parts.items()
         }
+        self._copies = Latest(site.tasks, self._unfinished_copies)
         self._marks: dict[str, dict[Store, Version]] = {name: {} for name in self._parts}
         self._numbers = itertools.count()
 
@@ -86,8 +87,10 @@ class Prober:
             return Probed(tried) if tried else None
         unprotected = bare.fresh() if depth == "check" and not tried else bare.get(TRIAL_S)
         probed = Probed(tried + reviewed, unprotected=await unprotected, marks={} if tried else self._marks[part.name])
-        if depth in ("switch", "check") and part.store == "rows" and 0 in part.indexes and not tried:
-            probed.problems += await self._unfinished_copies()
+        if part.store == "rows" and 0 in part.indexes and not tried and self._site.config.adopt.buckets:
+            age_s, wait_s = (_BRIEF_S, _BRIEF_S) if self._copies.value else (REVIEW_S, 0)
+            copies = self._copies.get(age_s, wait_s, _FIRST_S) if depth == "routine" else self._copies.fresh()
+            probed.problems += await copies or []
         if depth == "check" and part.store == "rows" and not any(found.severity == "outage" for found in tried):
             try:
                 probed.shape = await self._stores.rows[part.indexes[0]].shape()

@@ -21,9 +21,10 @@ from siteswitch.operations.peer import why_stuck
 from siteswitch.operations.run import notable, site_running
 from siteswitch.operations.status.cells import Cells
 from siteswitch.operations.status.listing_rows import ListingRows
+from siteswitch.operations.status.mended import only_at_the_writer
 from siteswitch.operations.status.survey import Survey
 from siteswitch.protocol import quorum
-from siteswitch.protocol.cases import SiteStatus, Status, StoreLag
+from siteswitch.protocol.cases import Problem, SiteStatus, Status, StoreLag
 from siteswitch.protocol.journal import DURABLE, STORES, Carriage, Intent, Lane, State, Store, whole_through
 from siteswitch.protocol.keys import Key, key_hash
 from siteswitch.protocol.ledger import Batch, Ledger
@@ -162,6 +163,8 @@ class Observer:
         """What each site's adopted tables and buckets were last known to lack."""
         self._troubles: dict[str, str] = {}
         """Why a watermark of each site stands still."""
+        self._stuck_lanes: dict[str, list[Problem]] = {}
+        """Those whose work fails, and is not only slow."""
         self._left: dict[str, dict[Copied, Left]] = {}
         self._lost_track: dict[str, set[Store]] = {}
         """Each site's stores that have lost a part, as far as their databases last said."""
@@ -190,6 +193,7 @@ class Observer:
         self._left[name] = await what_is_left(self._site, name) if self._colleagues.reachable(name) else {}
         stuck = self._colleagues.reachable(name) and any(self.stuck(name, store) for store in STORES)
         self._troubles[name] = await why_stuck(self._site, name) if stuck else ""
+        self._stuck_lanes[name] = await self.survey.stuck_lanes(name) if self._troubles[name] else []
 
     async def _count_again(self, name: str) -> None:
         """While a long copy is under way, since the last count may be a second old."""
@@ -275,11 +279,13 @@ class Observer:
         counting = site.tasks.spawn(together(map(self._count_again, site.config.sites)))
         judging = site.tasks.spawn(self._verdicts())
         status = Status(None, None, None, None, None, {}, quorum.holding(journal.places, voting(journal.tips)))
+        dangling = 0
         with contextlib.suppress(*FAULTS):
             # A database that is only slow is waited for, until it counts as silent.
             async with asyncio.timeout(max(0.25, self._own_marks[0] + _SILENT_S - clock.now())):
                 counts = await site.stores.casebook.counts()
                 status.open_findings = sum(lines for (_, state), lines in counts.items() if state == "open")
+                dangling = counts.get(("dangling", "open"), 0)
                 status.conflicts = await site.stores.casebook.conflicts()
                 status.operation = next(filter(self._is_running, await notable(site)), None)
         latest, verdicts = await reading, dict(zip(site.config.sites, await judging, strict=True))
@@ -298,6 +304,10 @@ class Observer:
         since_ms = journal.tip.elapsed_ms - _SHARE_MS
         if recent := [(puts, carried) for at_ms, puts, carried in self._puts if at_ms > since_ms]:
             status.carried_share = round(sum(carried for _, carried in recent) / sum(puts for puts, _ in recent), 4)
+        standby = site.config.peer_of(state.writer)
+        # No switch could end. But while the writer is in trouble, the standby's lanes may fail only for want of it.
+        if verdicts[state.writer].ready and (stuck := self._stuck_lanes.get(standby)):
+            verdicts[standby] = Verdict(verdicts[standby].problems + stuck, verdicts[standby].warnings)
         keys = None if latest is None else cache(lambda name, store: self._backlogs[name][store].keys(latest))
         status.sites = {name: _judged(self._site_status(name, state, keys), verdicts[name]) for name in verdicts}
         for name, of_site in status.sites.items():
@@ -310,7 +320,6 @@ class Observer:
             status.failing_kinds = [name for name, kind in site.config.kinds.items() if fails(kind.body)]
             every_kind = 0 < len(status.failing_kinds) == len(site.config.kinds) and not site.config.adopt.tables
             status.writes = writes_at(verdicts[state.writer], all_fail=every_kind or fails(None))
-        standby = site.config.peer_of(state.writer)
         if (
             keys
             # A site that has come back may have lost a store, which its marks show only once it has rejoined.
@@ -322,6 +331,10 @@ class Observer:
         ):
             at_risk = {key >> 1 for store in DURABLE for key in keys(standby, store) if key % 2 == 0 or state.alone}
             spilled = max(self._backlogs[standby][store].spilled(carried_too=state.alone) for store in DURABLE)
+            if dangling:
+                mended = await only_at_the_writer(site, state.writer, status.open_findings or 0)
+                at_risk.update(_name(site.stores, key) for key in mended or ())
+                spilled += dangling if mended is None else 0
             hashes = None if spilled else {key // len(site.stores.cells) % _LISTED for key in at_risk}
             listers = await self._listers.count(hashes, latest or [], lambda key: _name(site.stores, key) in at_risk)
             status.at_risk_keys = None if listers is None else len(at_risk) + spilled + listers

@@ -183,16 +183,16 @@ class Survey:
         await self._lost_journal.get(0, LONGEST_S)
         sites, tables = await asyncio.gather(together(self.ask(of, "check") for of in config.sites), self._tables())
         found = [problem for of, answers in zip(config.sites, sites, strict=True) for problem in self._all(of, answers)]
-        found += [*readiness.of_machines(self.processes()), *await self._stuck_lanes()]
+        found += [*readiness.of_machines(self.processes()), *await self.stuck_lanes(*config.sites)]
         for part in self._parts[self._site.name]:
             shapes = {of: answers.shapes.get(part.name, {}) for of, answers in zip(config.sites, sites, strict=True)}
             found += readiness.of_shapes(part.name, shapes)
         distinct = {(problem.where, problem.problem): problem for problem in _without_flaws(found, tables)}
         return list(distinct.values()), self.processes() + [guard for answers in sites for guard in answers.guards]
 
-    async def _stuck_lanes(self) -> list[Problem]:
+    async def stuck_lanes(self, *sites: str) -> list[Problem]:
         site = self._site
-        auditors = self._able([name for of in site.config.sites for name in in_turn(site.config, of)])
+        auditors = self._able([name for of in sites for name in in_turn(site.config, of)])
         told = await site.journal.ask(Troubles(), ANSWER_S, nodes=auditors)
         fix = "Mend that. Meanwhile the next auditor tries the same work, if there is one."
         return [
