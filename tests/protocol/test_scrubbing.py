@@ -3,6 +3,7 @@
 import asyncio
 import random
 from bisect import bisect_right
+from collections import Counter
 from contextlib import closing
 
 import pytest
@@ -10,7 +11,8 @@ import pytest
 from siteswitch.protocol.keys import key_hash
 from siteswitch.runtime import clock
 from siteswitch.scrub.compare import RANGES, Inventory, Sampler, Tally, expected, period_s, sort_listed
-from siteswitch.stores.object_names import hashed_object_of, name_of
+from siteswitch.stores.object_names import hashed_object_of, name_of, names_of
+from siteswitch.stores.quickest import Quickest
 from siteswitch.stores.s3 import listing as s3_listing
 from siteswitch.stores.s3 import skimming
 from siteswitch.stores.s3.skimming import skim
@@ -65,6 +67,14 @@ def test_a_stored_name_gives_its_own_keys_hash_and_no_other_spelling_does(kind, 
         assert other == stored or hashed_object_of(other) is None
 
 
+def test_a_page_of_names_is_spelled_as_each_would_be():
+    names = ["Logo", "a/b_c", "=", "=3D", "É (1).png ", "a\0b\r\n", "ÿ", "x" * 200, "x" * 201, "." * 67, "é" * 127]
+    names += [*map(a_title, range(300)), *map(chr, range(300))]
+    objects = [((kind, name), n << 40 | n) for n, name in enumerate(names) for kind in ("media", "a/b")]
+    assert names_of(objects) == [*map(name_of, objects)]
+    assert names_of([]) == []
+
+
 def page_of(*keys, encoding="<EncodingType>url</EncodingType>", etag="&quot;ab-2&quot;"):
     entry = "<Contents><Key>{}</Key><LastModified>2027</LastModified><ETag>{}</ETag><Size>7</Size></Contents>"
     return f"<ListBucketResult>{encoding}{''.join(entry.format(key, etag) for key in keys)}</ListBucketResult>".encode()
@@ -109,6 +119,39 @@ async def test_a_listing_widens_again_on_a_cold_disk_but_not_when_its_own_reques
     for number in range(800):
         await width.timed(page(1 if number < 100 else page_s(width.limit)))
     assert least <= width.limit <= most
+
+
+async def test_a_listing_of_several_nodes_keeps_the_pace_that_a_failover_needs_however_its_pages_vary(monkeypatch):
+    width, now, dice = s3_listing._Width(nodes=3), [0.0], random.Random(1)
+    monkeypatch.setattr(clock, "now", lambda: now[0])
+
+    async def page(seconds):
+        now[0] += seconds
+
+    for number in range(800):
+        await width.timed(page(0.05 if number < 100 else dice.uniform(0.1, 0.3)))
+        assert number < 150 or width.limit >= 8
+    assert width.limit <= 12, "and no wider, since its pages queue"
+
+
+def test_a_slow_node_gets_few_pages_until_it_is_quick_again(monkeypatch):
+    quickest, now, under_way, page_s = Quickest(), [0.0], [], {"a": 0.2, "b": 2.0, "c": 0.2}
+    monkeypatch.setattr(clock, "now", lambda: now[0])
+
+    def pages_in(seconds):
+        asked, until = Counter(), now[0] + seconds
+        while now[0] < until:
+            while len(under_way) < 3:
+                asked[node := (turn := quickest.turn("abc")).__enter__()] += 1
+                under_way.append((now[0] + page_s[node], turn))
+            under_way.remove(first := min(under_way, key=lambda one: one[0]))
+            now[0] = first[0]
+            first[1].__exit__(None, None, None)
+        return asked
+
+    assert (asked := pages_in(60))["b"] < 12 and asked.total() > 750
+    page_s |= {"a": 2.0, "b": 0.2}
+    assert (asked := pages_in(60))["a"] < 12 and asked["b"] > 250
 
 
 def test_a_sample_is_bounded_in_count_and_bytes_and_differs_between_passes():

@@ -16,7 +16,7 @@ from siteswitch_lab.simulation.servers import Remote
 from siteswitch_lab.simulation.stores import bodies as memory_bodies
 
 FILES, PAGE, PAGE_S = 900, 10, 1.0
-"""With 20 pages at once, five rounds of them compare all."""
+"""With 10 pages at once, nine rounds of them compare all."""
 asked = []
 """Each simulation is a forked process, with a list of its own."""
 
@@ -37,7 +37,7 @@ def buckets(monkeypatch):
     monkeypatch.setattr(Remote, "listed", property(of_blobs))
     monkeypatch.setattr(Scrubber, "read_slowly", no_walk)
     monkeypatch.setattr(walk, "_PAGE", PAGE)
-    monkeypatch.setattr(bodies, "_STRETCH_S", 1.5)
+    monkeypatch.setattr(bodies, "_LISTED_AHEAD", 10)
 
 
 async def until_asked(count):
@@ -58,7 +58,10 @@ async def interrupt(world, clients, faults, operator, victim, after):
         assert await is_verified(world, failover, 40)
         assert lines(world, "west", failover.id).keys() == {key for key, _ in lost}
     assert set(asked) == set(objects)
-    assert FILES < len(asked) <= FILES + 30 * PAGE, "only the stretch in hand is done again"
+    if "controller" in victim:
+        assert len(asked) == FILES, "the auditor has gone on by itself"
+    else:
+        assert FILES < len(asked) <= FILES + 30 * PAGE, "only the pages in hand are done again"
 
 
 @pytest.mark.parametrize("after", [FILES // 2, FILES - 5 * PAGE])

@@ -165,12 +165,11 @@ async def compare_meanwhile(world, clients, faults, operator):
     async with dangling(world, clients, faults, operator):
         await until(storing.is_set)
         await asyncio.sleep(1.5)
-        assert not is_verified()
+        assert is_verified()
         stored.set()
-        await until(is_verified)
 
 
-def test_the_comparison_of_the_stores_gives_way_to_a_repair():
+def test_the_comparison_of_the_stores_does_not_wait_for_a_repair():
     check(compare_meanwhile)
 
 

@@ -79,11 +79,12 @@ async def test_each_name_goes_to_the_next_host_that_has_answered():
 async def test_a_long_listing_goes_to_the_host_that_holds_its_next_names():
     tokens = {"a": [-100], "b": [0], "c": [100], "d": [200]}
     ring = Ring(list(tokens), lambda host: asyncio.sleep(0, tokens[host]))
-    assert ring.host_after(0, 1_000) is None
+    assert ring.hosts_after(0, 1_000) == []
     for _ in range(100):
-        ring.host_after(0, 1_000)
+        ring.hosts_after(0, 1_000)
         await asyncio.sleep(0)
-    assert [ring.host_after(token, 1_000) for token in (-101, -100, 0, 199, 200)] == list("abcda")
+    replicas = ["".join(ring.hosts_after(token, 1_000)) for token in (-101, -100, 0, 199, 200)]
+    assert replicas == ["abc", "bcd", "cda", "dab", "abc"]
 
 
 async def test_most_small_objects_come_from_the_quickest_node():

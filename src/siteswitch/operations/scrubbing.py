@@ -20,7 +20,6 @@ from siteswitch.recovery.repair.page import repair_keys
 from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.tasks import regardless
-from siteswitch.scrub.pace import GENTLE, URGENT, give_way
 from siteswitch.site import Site
 from siteswitch.site.auditors import ask_auditor
 
@@ -114,7 +113,6 @@ class Walks:
     async def _take_steps(self, place: str, call: Scrub) -> None:
         name = " ".join(filter(None, ["scrub", place, call.walk, str(call.part), call.store]))
         while (stored := self.cursors.get(name, "at ")) != _FINISHED:
-            await give_way(self.site, URGENT if call.audit else GENTLE)  # Steps are few, so each can wait long.
             step = replace(call, cursor=stored.removeprefix("at "))
             turn = call.part + (call.store == "content")  # So a lone cell's two stores get a core each.
             coverage = await self._step(partial(ask_auditor, self.site, place, turn, step, _STEP_S))

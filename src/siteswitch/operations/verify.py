@@ -9,7 +9,6 @@ from then on, and the stores are compared again.
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable
 from functools import partial
 
 from msgspec.structs import replace
@@ -24,11 +23,12 @@ from siteswitch.protocol.versions import Version, pack
 from siteswitch.replication.trust import watch
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.retry import persist
-from siteswitch.runtime.tasks import together
+from siteswitch.runtime.tasks import first_to_end, together
 from siteswitch.scrub.walk import operation_in_force
 from siteswitch.site import Site
 
 _ADMITTED_S = 3.0
+_SAVED_S = 0.5
 
 
 async def verify_failovers(site: Site, repairing: asyncio.Lock) -> None:
@@ -47,7 +47,7 @@ async def verify_now(site: Site) -> None:
         await _verify(site, operation)
     # A failover's comparison judges no later row, and one of those may list a write that a restore has lost.
     now = site.journal.tip.last
-    await _compare(site, operation_in_force(site), now, {}, partial(asyncio.sleep, 0), names=not unverified)
+    await _compare(_walks(site, operation_in_force(site), now, {}), names=not unverified)
 
 
 async def _unverified(site: Site) -> list[Operation]:
@@ -116,15 +116,20 @@ async def _verify(site: Site, operation: Operation) -> bool:
             operation.revision = max(operation.revision, stored.revision) + 1
             await casebook.save(operation)
 
+    async def keep_saving() -> None:
+        """No walk waits for the database that holds the record, or ends with it."""
+        saved = dict(operation.cursors)
+        while True:
+            await asyncio.sleep(_SAVED_S)
+            if (cursors := dict(operation.cursors)) != saved:
+                with contextlib.suppress(*FAULTS):
+                    await save()
+                    saved = cursors
+
     if operation.rolled_back is None:
         operation.rolled_back = site.journal.state.sites[site.name].rolled_back
-    horizon = pack(operation.epoch or site.journal.state.epoch, 0)
-    walks = await _compare(site, operation.id, horizon, operation.cursors, save)
-    # Every file that was listed has been compared by its recorded ETag or been read, or else the rest are read now.
-    if not 0 < walks.total("size") == walks.total("stamp") + walks.total("stamping"):
-        await walks.take(["unstamped"], [site.name])  # Last, since after an upgrade or a bulk load it reads every file.
-    if walks.total("spoiled"):
-        await Walks(site, walks.terms, {}, save).take(["links"], [site.name])
+    walks = _walks(site, operation.id, pack(operation.epoch or site.journal.state.epoch, 0), operation.cursors)
+    await first_to_end([_compare_in_full(walks), keep_saving()])
     counts = cases.by_finding(await casebook.counts(operation.id))
     listed = sum(operation.counts.values())
     added = counted(max(counts.total() - listed, 0), "key")
@@ -142,20 +147,26 @@ async def _verify(site: Site, operation: Operation) -> bool:
     return bool(walks.found) or counts.total() > listed
 
 
-async def _compare(
-    site: Site,
-    operation: str,
-    horizon: Version,
-    cursors: dict[str, str],
-    after_step: Callable[[], Awaitable[None]],
-    *,
-    names: bool = True,
-) -> Walks:
-    walks = Walks(site, Scrub("names", 0, None, operation, horizon, listed_after=horizon), cursors, after_step)
+def _walks(site: Site, operation: str, horizon: Version, cursors: dict[str, str]) -> Walks:
+    terms = Scrub("names", 0, None, operation, horizon, listed_after=horizon)
+    return Walks(site, terms, cursors, partial(asyncio.sleep, 0))
+
+
+async def _compare_in_full(walks: Walks) -> None:
+    site = walks.site
+    await _compare(walks)
+    # Every file that was listed has been compared by its recorded ETag or been read, or else the rest are read now.
+    if not 0 < walks.total("size") == walks.total("stamp") + walks.total("stamping"):
+        await walks.take(["unstamped"], [site.name])  # Last, since after an upgrade or a bulk load it reads every file.
+    if walks.total("spoiled"):
+        await Walks(site, walks.terms, {}, walks.after_step).take(["links"], [site.name])
+
+
+async def _compare(walks: Walks, *, names: bool = True) -> None:
+    site, casebook = walks.site, walks.site.stores.casebook
     if names:
         await walks.take(["names"], [site.name])
     # Which rows list a missing key? A lost write may be the replay of an old one, which rows below the watermarks list.
-    own, damage = await site.stores.casebook.counts(operation), await site.stores.casebook.counts(DAMAGE)
+    own, damage = await casebook.counts(walks.terms.operation), await casebook.counts(DAMAGE)
     if any(state == "open" for _, state in (*own, *damage)):
         await walks.take(["links"], [site.name])
-    return walks

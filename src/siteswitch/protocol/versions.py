@@ -29,6 +29,10 @@ def show(version: Version) -> str:
     return f"{epoch_of(version)}-{sequence_of(version)}"
 
 
+def show_each(many: list[Version]) -> list[str]:
+    return [f"{version >> _SEQUENCE_BITS}-{version & _SEQUENCE_MASK}" for version in many]
+
+
 def parse(text: str) -> Version:
     match = re.fullmatch(r"([0-9]{1,7})-([0-9]{1,13})", text)
     if not match or int(match[1]) > _MAX_EPOCH or int(match[2]) > _SEQUENCE_MASK:

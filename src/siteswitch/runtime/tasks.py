@@ -2,7 +2,9 @@
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable
+import math
+from collections import deque
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Coroutine, Iterable
 from typing import Any, TypeVar
 
 from siteswitch.runtime.faults import FAULTS
@@ -126,3 +128,39 @@ async def each_streamed(items: AsyncIterator[T], work: Callable[[T], Awaitable[o
             await work(item)
 
     await together(worker() for _ in range(at_once))
+
+
+async def worked_ahead(
+    items: AsyncIterator[T], work: Callable[[T], Coroutine[Any, Any, R]], ahead: int
+) -> AsyncGenerator[list[R]]:
+    """The answers in their order, in runs of as many as are ready. Work on so many items goes on meanwhile.
+
+    A failure is raised in its turn, once every answer before it has been given.
+    """
+    begun, changed = deque[asyncio.Task[R]](), Signal()
+
+    def spawn(coroutine: Coroutine[Any, Any, Any]) -> asyncio.Task[Any]:
+        task = asyncio.create_task(coroutine)
+        task.add_done_callback(lambda _: task.cancelled() or task.exception())
+        task.add_done_callback(lambda _: changed.notify())
+        return task
+
+    async def begin() -> None:
+        async for item in items:
+            begun.append(spawn(work(item)))
+            await changed.until(lambda: len(begun) < ahead, math.inf)
+
+    beginning = spawn(begin())
+    try:
+        while begun or not beginning.done():
+            await changed.until(lambda: (begun[0] if begun else beginning).done(), math.inf)
+            ready = list[R]()
+            while begun and begun[0].done() and not (ready and begun[0].exception()):
+                ready.append(begun.popleft().result())
+            changed.notify()
+            if ready:
+                yield ready
+        beginning.result()
+    finally:
+        for task in (beginning, *begun):
+            task.cancel()

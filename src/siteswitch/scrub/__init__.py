@@ -9,5 +9,6 @@
 | `mend` | Fetches a damaged body from the other site, or reports it |
 | `mender` | When to mend what nobody asked about, and when to stop trusting a store |
 | `copy` | The full copy |
+| `running` | Keeps a failover's walks going between the controller's calls |
 | `scrubber` | When an auditor walks, and its answers to calls |
 """

@@ -7,6 +7,7 @@ nothing.
 
 import asyncio
 import contextlib
+import dataclasses
 import logging
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
@@ -19,14 +20,14 @@ from siteswitch.config import BodyStore
 from siteswitch.protocol.keys import Head, Key
 from siteswitch.protocol.naming import shard_name
 from siteswitch.protocol.versions import Version
-from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import batches
 from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.limiter import Priority
 from siteswitch.runtime.retry import Headway
-from siteswitch.runtime.tasks import each_streamed, together
+from siteswitch.runtime.tasks import each_streamed, together, worked_ahead
 from siteswitch.scrub.compare import RANGES, Sampler, expected, sort_listed
 from siteswitch.scrub.listing import can_follow_rows, has_stamps, take_inventory
-from siteswitch.scrub.pace import Pace, give_way, sharing_the_loop
+from siteswitch.scrub.pace import Pace, sharing_the_loop
 from siteswitch.scrub.walk import Job, Walk, cursor_of, heads_of, key_of, outlined, pages
 from siteswitch.site.wholeness import flaws_of_each
 from siteswitch.stores.base import Outline, StoreError
@@ -35,10 +36,12 @@ log = logging.getLogger(__name__)
 _READING = "reading "
 """Begins the cursor of a comparison whose sample has failed."""
 _AFTER = "after "
-"""Begins that of one which goes by stretches of rows."""
-_STRETCH_S = 15.0
-"""An auditor's death costs this much work at most. The store is short of requests for a moment between stretches."""
-_STRETCH_AT_ONCE = 20
+"""Begins that of one which follows the rows."""
+_LISTED_AHEAD = 48
+"""Pages of rows, which are about 2 s of work. The store stays busy while one of them is late, or a sample is read."""
+_READ_TOGETHER = 4
+"""Pages of rows in one query. Each query needs the last one's answer, and several turns of a busy event loop."""
+_SAMPLED_TOGETHER, _SAMPLES_AT_ONCE = 5, 8
 _READ_PAGE = 500
 _PAGES_AT_ONCE, _FORESEEN_AT_ONCE = 3, 6
 _MOST_FORESEEN_BYTES = 256 << 20
@@ -107,6 +110,18 @@ async def unlisted(job: Job, store: BodyStore) -> AsyncIterator[list[Head]]:
         low = inventory.high
 
 
+_Sorted = tuple[list[Outline], list[Outline], list[Outline]]
+
+
+@dataclass
+class _Doubts:
+    """What is to be read, of some pages."""
+
+    picked: list[Outline] = field(default_factory=list)
+    absent: list[Outline] = field(default_factory=list)
+    changed: list[Outline] = field(default_factory=list)
+
+
 @dataclass
 class _Foreseen:
     """A page of rows that was read while the store was being listed."""
@@ -120,7 +135,7 @@ class _Foreseen:
 
 
 class _Progress(Struct):
-    """What a comparison of names takes from one stretch to the next."""
+    """What a comparison of names takes from one step to the next."""
 
     sampler: Sampler
     may_read: int
@@ -150,22 +165,46 @@ class _Pass:
     def __init__(self, job: Job, store: BodyStore, on_damage: OnDamage, progress: _Progress) -> None:
         self._job, self._store, self._on_damage, self._progress = job, store, on_damage, progress
         self._stamped, self._headway = has_stamps(job.cell, store), Headway()
+        self._sampling = asyncio.Semaphore(_SAMPLES_AT_ONCE)
         self.keys, self.believed = 0, True
         """Whether the listing can still be believed."""
 
-    async def _confirm(
-        self, picked: list[Outline], same: list[Outline], changed: list[Outline], absent: list[Outline]
+    def _note(
+        self, doubts: _Doubts, picked: list[Outline], same: list[Outline], changed: list[Outline], absent: list[Outline]
     ) -> None:
-        listed = same + changed
-        self._count(len(listed) + len(absent), len(listed), sum(one[3] != b"" for one in listed))
-        unstamped = self._few_unstamped(listed)
-        await self._headway.step(self._check, picked, absent, sorted({*changed, *unstamped} - {*picked}))
-        self._job.compared.update(stamping=len(unstamped))
+        unstamped = [one for one in same + changed if one[3] == b""]
+        self._count((listed := len(same) + len(changed)) + len(absent), listed, listed - len(unstamped))
+        self._job.compared.update(stamping=len(few := self._if_few(unstamped)))
+        doubts.picked += picked
+        doubts.absent += absent
+        doubts.changed += sorted({*changed, *few} - {*picked})
 
-    def _few_unstamped(self, listed: list[Outline]) -> list[Outline]:
+    async def _confirm(self, doubts: _Doubts) -> None:
+        with self._job.waiting_for("the sample"):
+            unsound = await self._headway.step(self._read_sample, doubts.picked) if self._job.is_hurried else None
+        with self._job.waiting_for("confirming"):
+            picked = doubts.picked if unsound is None else unsound
+            await self._headway.step(self._check, picked, doubts.absent, doubts.changed)
+
+    async def _read_sample(self, picked: list[Outline]) -> list[Outline]:
+        """Those that were not read whole. A hurried sample is a small and steady load, so it does not take turns
+        with a repair, whose rests would set the pace of the whole comparison."""
+        job, heads = self._job, await heads_of(self._job, picked)
+        unhindered = dataclasses.replace(job, cell=job.cell.at(Priority.LIVE))
+
+        async def read_some(some: Sequence[Head]) -> Damage:
+            async with self._sampling:
+                return await read(unhindered, some)
+
+        damages = await together(map(read_some, batches(heads, _SAMPLED_TOGETHER)))
+        failed = {head.version for damage in damages for head in damage.gone + damage.unreadable}
+        job.compared.update(bytes=len(heads) - len(failed))
+        return [outline for outline in picked if outline[1] in failed]
+
+    def _if_few(self, unstamped: list[Outline]) -> list[Outline]:
         """None once they have turned out to be many."""
-        progress = self._progress
-        unstamped = [one for one in listed if one[3] == b""] if progress.may_read else []
+        if not (progress := self._progress).may_read:
+            return []
         progress.may_read_bytes -= sum(one[2] for one in unstamped)
         are_few = len(unstamped) <= progress.may_read and progress.may_read_bytes >= 0
         progress.may_read = progress.may_read - len(unstamped) if are_few else 0
@@ -179,7 +218,9 @@ class _Pass:
             raise StoreError(f"the {store} store neither lists {min(h.key for h in unsure)}, nor says that it is gone")
         await self._on_damage(job, damage)
         job.compared.update(bytes=len(wanted))
-        self.believed &= set(listed).isdisjoint(damage.gone + damage.unreadable)
+        if self.believed and not set(listed).isdisjoint(damage.gone + damage.unreadable):
+            log.warning("the %s of %s list bodies that they lack, so all are read", store, shard_name(job.cell.index))
+            self.believed = False
 
     def _count(self, names: int, sizes: int, stamps: int) -> None:
         self.keys += names
@@ -198,7 +239,8 @@ class _Round(_Pass):
         foreseen = deque[_Foreseen]()
 
         async def list_store() -> None:
-            self._inventory = await take_inventory(job, self._store, low)
+            with job.waiting_for("the listing"):
+                self._inventory = await take_inventory(job, self._store, low)
             listed.set()
 
         await together([list_store(), self._foresee(foreseen, listed)] if job.is_hurried else [list_store()])
@@ -228,15 +270,8 @@ class _Round(_Pass):
                 if (size := size + len(page.expected or b"")) > _MOST_FORESEEN_BYTES or listed.is_set():
                     return
 
-        async def read_sample(picked: list[Outline]) -> list[Outline]:
-            damage = await read(job, heads := await heads_of(job, picked))
-            job.compared.update(bytes=len(heads))
-            failed = {head.version for head in damage.gone + damage.unreadable}
-            return [outline for outline in picked if outline[1] in failed]
-
         async def sample(page: _Foreseen) -> None:
-            page.unsound = await self._headway.step(read_sample, page.sample)
-            await give_way(job.site, job.busy)
+            page.unsound = await self._headway.step(self._read_sample, page.sample)
 
         with contextlib.suppress(*FAULTS):
             await each_streamed(read_rows(), sample, _FORESEEN_AT_ONCE)
@@ -261,7 +296,8 @@ class _Round(_Pass):
     async def _judge(self, outlines: list[Outline], foreseen: _Foreseen | None) -> None:
         same, changed, absent = self._inventory.sort(outlines)
         picked = self._sample_again(foreseen, same) if foreseen else self._progress.sampler.pick(same)
-        await self._confirm(picked, same, changed, absent)
+        self._note(doubts := _Doubts(), picked, same, changed, absent)
+        await self._confirm(doubts)
 
     def _sample_again(self, page: _Foreseen, same: list[Outline]) -> list[Outline]:
         """Only a body that is listed as it was can show that the listing lies. Others take the place of the rest."""
@@ -273,52 +309,59 @@ class _Round(_Pass):
         return [outline for outline in same if outline[1] in failed] + others
 
 
-class _Stretch(_Pass):
-    """Compares the next rows with what the store lists where their bodies should be. When it returns, every row
-    that its progress has passed has been judged, so that is a cursor."""
+class _ByRows(_Pass):
+    """Compares the rows with what the store lists where their bodies should be."""
 
-    async def run(self) -> bool:
-        """Whether rows may be left."""
-        job, progress, until = self._job, self._progress, clock.now() + _STRETCH_S
-        pace, is_cut_short = Pace(job.busy, len(job.site.stores.cells), _STRETCH_AT_ONCE, job.site), False
-        reading = asyncio.Semaphore(_FORESEEN_AT_ONCE)
+    async def run(self) -> Walk:
+        """Every row that a cursor has passed has been judged. It ends early if the listing cannot be believed."""
+        job, progress = self._job, self._progress
+        pace = Pace(job.busy, len(job.site.stores.cells), _LISTED_AHEAD, job.site)
 
-        async def read_rows() -> AsyncIterator[list[Outline]]:
-            nonlocal is_cut_short
-            async for last, outlines in outlined(job, self._store, progress.after, self._headway):
-                progress.after = last
-                if outlines:
-                    yield outlines
-                if is_cut_short := clock.now() >= until or not self.believed:
-                    return
+        async def sort(page: tuple[Key, Sequence[Outline]]) -> tuple[Key, _Sorted]:
+            last, outlines = page
+            objects, store = [outline[:2] for outline in outlines], job.cell.bodies[self._store]
+            listed = await store.listed(objects, pace.rest) if objects else []  # type: ignore[attr-defined]
+            return last, sort_listed(outlines, listed)
 
-        async def judge(outlines: list[Outline]) -> None:
-            objects = [(key, version) for key, version, _, _ in outlines]
-            listed = await job.cell.bodies[self._store].listed(objects, pace.rest)  # type: ignore[attr-defined]
-            async with sharing_the_loop():
-                same, changed, absent = sort_listed(outlines, listed)
-                picked = progress.sampler.pick(same)
-            async with reading:
-                await self._confirm(picked, same, changed, absent)
+        async def read_rows() -> AsyncIterator[tuple[Key, Sequence[Outline]]]:
+            async for last, outlines in outlined(job, self._store, progress.after, self._headway, _READ_TOGETHER):
+                *earlier, final = [*batches(outlines, job.page_size)] or [outlines]
+                for page in earlier:
+                    yield page[-1][0], page
+                yield last, final
 
-        await each_streamed(read_rows(), judge, _STRETCH_AT_ONCE)
-        return is_cut_short
+        async with contextlib.aclosing(worked_ahead(read_rows(), sort, _LISTED_AHEAD)) as runs:
+            while True:
+                with job.waiting_for("the listing"):
+                    if not (run := await anext(runs, None)):
+                        return
+                doubts, before = _Doubts(), self.keys
+                for last, (same, changed, absent) in run:
+                    self._note(doubts, progress.sampler.pick(same), same, changed, absent)
+                    if last == run[-1][0] or len(doubts.absent + doubts.changed) >= job.page_size:
+                        await self._confirm(doubts)
+                        progress.after, keys, doubts, before = last, self.keys - before, _Doubts(), self.keys
+                        yield _AFTER + json.encode(progress).decode() if self.believed else _READING, keys
+                        if not self.believed:
+                            return
+                    await asyncio.sleep(0)
 
 
 async def compare_names(job: Job, store: BodyStore, cursor: str, on_damage: OnDamage) -> Walk:
-    """It can resume after each stretch or each round of a listing, and anywhere once it is reading everything."""
+    """It can resume after any rows that it follows, after each round of a listing, and anywhere once it is reading
+    everything."""
+    if job.is_hurried and can_follow_rows(job.site, job.cell, store) and (not cursor or cursor.startswith(_AFTER)):
+        by_rows = _ByRows(job, store, on_damage, await _resumed(job, store, cursor))
+        async with contextlib.aclosing(by_rows.run()) as steps:
+            async for step in steps:
+                yield step
+        if by_rows.believed:
+            return
+        cursor = _READING
     while not cursor.startswith(_READING):
-        one: _Pass
-        if job.is_hurried and can_follow_rows(job.site, job.cell, store) and not cursor.isdigit():
-            one = stretch = _Stretch(job, store, on_damage, progress := await _resumed(job, store, cursor))
-            reached = _AFTER + json.encode(progress).decode() if await stretch.run() else None
-        else:
-            one = round_ = _Round(job, store, on_damage, _begun(job, store))
-            reached = str(high) if (high := await round_.run(int(cursor) if cursor.isdigit() else 0)) < RANGES else None
-        if not one.believed:
-            log.warning("the %s of %s list bodies that they lack, so all are read", store, shard_name(job.cell.index))
-            reached = _READING
-        yield reached, one.keys
+        round_ = _Round(job, store, on_damage, _begun(job, store))
+        reached = str(high) if (high := await round_.run(int(cursor) if cursor.isdigit() else 0)) < RANGES else None
+        yield (reached := reached if round_.believed else _READING), round_.keys
         if reached is None:
             return
         cursor = reached

@@ -1,6 +1,7 @@
 """Finds the rows that cannot be served for want of a key that they list. It may be in any cell."""
 
-import asyncio
+from collections.abc import AsyncIterator
+from contextlib import aclosing
 
 from msgspec.structs import replace
 
@@ -11,32 +12,38 @@ from siteswitch.protocol.keys import Head, Key
 from siteswitch.protocol.links import unmet, until
 from siteswitch.replication.evict import evict_if_possible
 from siteswitch.runtime.retry import Headway
-from siteswitch.scrub.pace import give_way
+from siteswitch.runtime.tasks import worked_ahead
 from siteswitch.scrub.walk import Job, Walk, cursor_of, key_of
 from siteswitch.site.links import faults, judge_links
 from siteswitch.stores.damage import record_damage
 
 _HURRIED_PAGE = 10_000
 """Each page costs two calls to every shard that it lists a key of."""
+_HURRIED_AT_ONCE = 4
+"""Each waits for the slowest of those shards."""
 
 
 async def check_links(job: Job, cursor: str) -> Walk:
     """It runs once every cell's bodies have been compared, and takes their findings for what is missing."""
-    size = _HURRIED_PAGE if job.is_hurried else job.page_size
+    size, headway = _HURRIED_PAGE if job.is_hurried else job.page_size, Headway()
 
-    def read(after: Key | None) -> asyncio.Task[tuple[Key | None, list[Head]]]:
-        return job.site.tasks.spawn(Headway().step(job.cell.rows.linking, after, size))
+    async def read(after: Key | None) -> AsyncIterator[tuple[Key, list[Head]]]:
+        while True:
+            with job.waiting_for("rows"):
+                after, heads = await headway.step(job.cell.rows.linking, after, size)
+            if not after:
+                return
+            yield after, [head for head in heads if head.version <= job.horizon]
 
-    reading = read(key_of(cursor))
-    try:
-        while last := (page := await reading)[0]:
-            reading = read(last)
-            if heads := [head for head in page[1] if head.version <= job.horizon]:
-                await _check(job, heads)
-            await give_way(job.site, job.busy)
-            yield cursor_of(last), len(heads)
-    finally:
-        reading.cancel()
+    async def check(page: tuple[Key, list[Head]]) -> tuple[str, int]:
+        if page[1]:
+            await _check(job, page[1])
+        return cursor_of(page[0]), len(page[1])
+
+    at_once = 1 if job.audit else _HURRIED_AT_ONCE
+    async with aclosing(worked_ahead(read(key_of(cursor)), check, at_once)) as runs:
+        async for run in runs:
+            yield run[-1][0], sum(keys for _, keys in run)
 
 
 async def _check(job: Job, heads: list[Head]) -> None:

@@ -6,6 +6,7 @@ A part that is late is listed by others too.
 """
 
 import asyncio
+import logging
 import math
 from collections import defaultdict
 from collections.abc import AsyncIterator
@@ -24,10 +25,11 @@ from siteswitch.scrub.pace import AFTER_FAILOVER, AT_ONCE, SHARED_AFTER_FAILOVER
 from siteswitch.scrub.walk import Job
 from siteswitch.site import Site
 from siteswitch.site.auditors import ask_auditor
-from siteswitch.stores.base import ObjectId
+from siteswitch.stores.base import Bodies, ObjectId
 from siteswitch.stores.cell import Cell
 from siteswitch.stores.tokens import NAME_BYTES, STAMPED_BYTES, key_hash_in, name_token
 
+log = logging.getLogger(__name__)
 Page = tuple[str, list[ObjectId | str]]
 Part = tuple[int, list[bytearray]]
 """As `Tally.of` gives it."""
@@ -36,7 +38,10 @@ _MOST_TOKENS, _MOST_SHARED_BYTES = 14_000_000, 112_000_000
 """Half of those bytes, which is the most that one of several cells is sent, fit in a message."""
 _LISTING_S = 24 * 3600.0
 """The network itself notices an auditor that has died."""
-_HELD_S = 120.0
+_HELD_S = 300.0
+"""A cell whose auditor dies asks for every part again."""
+_PER_NODE = 3
+"""A hurried listing's requests. A part has three replicas, so two can make up for one that is starved."""
 _PIECES = 4
 _LATE_TIMES, _LEAST_LATE_S = 1.25, 5.0
 """A part is late once it has taken so many times as long as three quarters of them, and so much longer. Only a quarter
@@ -93,14 +98,18 @@ async def _tally(
     store have those between them, or their requests would only queue there, ahead of the application's."""
     width, shared, bodies = _width(cell, store), len(sharing(site, cell, store)) > 1, cell.bodies[store]
     tally = Tally(low, min(_MOST_TOKENS, _MOST_SHARED_BYTES // width) if shared else _MOST_TOKENS, width)
-    streams = max(AT_ONCE // len(_listers(site, cell, store)), 1)
+    listers, began, names = len(_listers(site, cell, store)), clock.now(), 0
+    room = _PER_NODE * getattr(bodies, "nodes", 1) if busy == AFTER_FAILOVER else 0
+    streams = max(min(max(room, AT_ONCE) // listers, AT_ONCE) // pieces, 1)
     # A cell that lists a shared store for all the others may take their turns too.
-    turns = len(sharing(site, cell, store)) // len(_listers(site, cell, store))
-    if len(_listers(site, cell, store)) > 1 and busy == AFTER_FAILOVER:
+    turns = len(sharing(site, cell, store)) // listers
+    if 0 < room < listers:
         busy = SHARED_AFTER_FAILOVER
     pace = Pace(busy, len(site.stores.cells) // turns, streams, site)
 
     async def take(tokens: list[bytes]) -> None:
+        nonlocal names
+        names += len(tokens)
         by_cell = defaultdict[int, list[bytes]](list, {} if shared else {cell.index: tokens})
         for token in tokens if shared else ():
             by_cell[key_hash_in(token) % len(site.stores.cells)].append(token)
@@ -118,7 +127,17 @@ async def _tally(
         await bodies.list_tokens(take)  # type: ignore[attr-defined]
     else:
         await take_piece(0, 1)
+    if room:
+        seconds, part = max(clock.now() - began, 1e-3), "a piece of its part" if pieces > 1 else "its part"
+        terms = cell.index, part, store, seconds, names, names / seconds, streams, pages_by_node(bodies)
+        log.info("cell %d: listing %s of the %s took %.1f s: %d names, %.0f a second, %d at once%s", *terms)
     return tally
+
+
+def pages_by_node(bodies: Bodies) -> str:
+    """For the end of a line in the log."""
+    account = getattr(bodies, "pages_by_node", None)
+    return f"; pages by node: {account()}" if account else ""
 
 
 async def _gather(job: Job, calls: list[Listing]) -> list[Part]:
@@ -178,8 +197,12 @@ class _Shared:
     tallying: asyncio.Task[Tally]
 
 
-def _part_of(call: Listing) -> tuple[BodyStore, int, int, int]:
-    return call.store, call.lister, call.piece, call.pieces
+_PartName = tuple[BodyStore, int, int, int, bool]
+
+
+def _part_of(call: Listing) -> _PartName:
+    """A failover's listing is kept apart, or a gentle comparison that wants a later one would displace it."""
+    return call.store, call.lister, call.piece, call.pieces, call.busy == AFTER_FAILOVER
 
 
 class Listings:
@@ -187,7 +210,7 @@ class Listings:
 
     def __init__(self, site: Site) -> None:
         self._site = site
-        self._shared: dict[tuple[BodyStore, int, int, int], _Shared] = {}
+        self._shared: dict[_PartName, _Shared] = {}
 
     async def answer(self, call: Listing) -> Part:
         """A listing that is under way is waited for, unless it is slower than this call asks."""

@@ -11,13 +11,15 @@ from collections.abc import AsyncIterator
 
 from siteswitch.runtime import clock
 from siteswitch.site import Site
+from siteswitch.stores.base import NEEDED_NAMES_PER_S
 
 URGENT = math.inf
 """For an audit, which has a rate of its own, and a full copy."""
 AFTER_FAILOVER = 6.0
-"""The report is not verified until it ends. So it rests only for a repair. A bucket's listing finds its own width."""
+"""The report is not verified until it ends, and a repair has no such deadline. So it gives way only by going no
+faster than it must. A bucket's listing finds its own width."""
 SHARED_AFTER_FAILOVER = 1.0
-"""Of a store that every cell lists a part of."""
+"""Of a store that every cell lists a part of, and that has too few nodes for a request from each."""
 ALARMED = 0.25
 GENTLE = 0.03
 """Nothing suggests damage. A cell of 11 million keys then takes about three hours."""
@@ -30,7 +32,8 @@ _LEAST_AFTER_FAILOVER = 0.4
 """A cold disk looks like overload too, and that comparison must end."""
 _LONGEST_S = 2.0
 """A request that was stuck says no more about the store's load than one that took this long."""
-_GIVE_WAY_S, _HURRIED_GIVE_WAY_S = 2.0, 0.2
+_GIVE_WAY_S, _SAVED_UP_S = 2.0, 10.0
+_GIVING_NAMES_PER_S = 1.2 * NEEDED_NAMES_PER_S
 _LOOP_REST = 0.25
 _REPAIRING_S, _REPORTING_MS = 0.5, 2_000
 
@@ -43,23 +46,10 @@ async def sharing_the_loop() -> AsyncIterator[None]:
     await asyncio.sleep(min(_LOOP_REST * (clock.processor_s() - began), _LONGEST_S))
 
 
-async def give_way(site: Site, busy: float) -> None:
-    """After each page, it waits for a repair or a rejoin, which readers are waiting for, and a hurried walk for this
-    process's own copying. It never stops altogether."""
-
-    def is_recovering() -> bool:
-        peer = site.journal.state.sites[site.peer_name]
-        rejoining = peer.standing == "rejoining" and site.journal.tip.elapsed_ms - peer.reported_ms < _REPORTING_MS
-        return rejoining or clock.now() - site.repaired_at < _REPAIRING_S
-
-    def patience_s() -> float:
-        if busy >= SHARED_AFTER_FAILOVER and clock.now() - site.trailed_at < _REPAIRING_S:
-            return _GIVE_WAY_S
-        return is_recovering() * (_HURRIED_GIVE_WAY_S if busy >= SHARED_AFTER_FAILOVER else _GIVE_WAY_S)
-
-    began = clock.now()
-    while busy != URGENT and clock.now() < began + patience_s():
-        await asyncio.sleep(0.1)
+def _is_recovering(site: Site) -> bool:
+    peer = site.journal.state.sites[site.peer_name]
+    rejoining = peer.standing == "rejoining" and site.journal.tip.elapsed_ms - peer.reported_ms < _REPORTING_MS
+    return rejoining or clock.now() - site.repaired_at < _REPAIRING_S
 
 
 class Pace:
@@ -68,7 +58,7 @@ class Pace:
         self._site = site
         self._busy, self._cells, self._streams = busy, cells, streams
         self._least_busy = _LEAST_AFTER_FAILOVER if busy >= SHARED_AFTER_FAILOVER else 0
-        self._names, self._next_at = 0, clock.now()
+        self._names, self._next_at, self._due_at = 0, clock.now(), clock.now()
         self._asked_at: dict[object, float] = {}
         self._usual_s, self._usual_names, self._best_name_s = 0.0, 0.0, math.inf
 
@@ -89,5 +79,15 @@ class Pace:
             self._next_at = max(now, max(self._next_at, asked_at) + self._usual_s / busy)
             await asyncio.sleep(self._next_at - now)
         if self._site:
-            await give_way(self._site, self._busy)
+            await self._give_way(self._site, names)
         self._asked_at[stream] = clock.now()
+
+    async def _give_way(self, site: Site, names: int) -> None:
+        """To a repair or a rejoin, which readers are waiting for. It never stops altogether."""
+        began = clock.now()
+        if self._busy < SHARED_AFTER_FAILOVER:
+            while _is_recovering(site) and clock.now() < began + _GIVE_WAY_S:
+                await asyncio.sleep(0.1)
+        elif self._busy != URGENT and (_is_recovering(site) or began - site.trailed_at < _REPAIRING_S):
+            self._due_at = max(self._due_at, began - _SAVED_UP_S) + names / _GIVING_NAMES_PER_S
+            await asyncio.sleep(self._due_at - began)

@@ -9,11 +9,13 @@ keeps their cursors.
 import asyncio
 import contextlib
 import math
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Mapping
 
 from msgspec import Struct, json
+from msgspec.structs import astuple, replace
 
 from siteswitch.config import BodyStore
+from siteswitch.protocol.journal import Store
 from siteswitch.protocol.keys import Head, Key
 from siteswitch.protocol.messages.scrubbing import Coverage, Listing, Scrub, Suspect, WalkName
 from siteswitch.protocol.naming import shard_name
@@ -33,6 +35,7 @@ from siteswitch.scrub.mend import mend
 from siteswitch.scrub.mender import Mender
 from siteswitch.scrub.pace import AFTER_FAILOVER, ALARMED, GENTLE, SMALL_SITE, URGENT
 from siteswitch.scrub.rows import compare_rows
+from siteswitch.scrub.running import Running
 from siteswitch.scrub.strays import clear_strays, may_clear
 from siteswitch.scrub.walk import (
     Job,
@@ -79,6 +82,7 @@ class Scrubber:
         self._listings = Listings(site)
         self.mender = Mender(site)
         self._rests_until: dict[tuple[int, BodyStore], float] = {}
+        self._running: dict[tuple[object, ...], Running] = {}
 
     async def handle(self, call: Suspect | Listing | Scrub) -> list[Key] | tuple[int, list[bytearray]] | Coverage:
         if isinstance(call, Listing):
@@ -92,16 +96,30 @@ class Scrubber:
         job = Job(site, cell.at(priority), call.operation, call.horizon, *terms)
         job.busy = URGENT if call.audit else AFTER_FAILOVER
         await job.confirm(cell)
-        if not call.store:
+        if call.audit and not call.store:
             return await job.step(_walk(job, call))
-        if site.journal.state.writer != site.name and await job.trusted(call.store) < job.horizon:
+        if call.store and site.journal.state.writer != site.name and await job.trusted(call.store) < job.horizon:
             raise Unsettled(f"{site.name}'s {call.store} store is behind, or has gone backwards")
         owed = (await cell.rows.record()).owed
-        coverage = await job.step(_walk(job, call))
+        coverage = await (job.step(_walk(job, call)) if call.audit else self._collect(job, call, owed))
         await job.confirm(cell)
         if (await cell.rows.record()).owed != owed:
             raise Unsettled(f"a store of {shard_name(cell.index)} went backwards while it was being compared")
         return coverage
+
+    async def _collect(self, job: Job, call: Scrub, owed: Mapping[Store, Version]) -> Coverage:
+        """A walk that runs by itself is believed only if nothing has gone backwards since it began."""
+        rolled_back = self._site.journal.state.sites[self._site.name].rolled_back
+        terms = astuple(replace(call, cursor=""))
+        running, believed = self._running.get(terms), (rolled_back, dict(owed))
+        if not (running and running.basis == believed and running.goes_on_from(call.cursor)):
+            if running:
+                running.task.cancel()
+            running = self._running[terms] = Running(job, call, _walk(job, call), believed)
+        try:
+            return await running.step(call.cursor)
+        finally:
+            self._running = {terms: one for terms, one in self._running.items() if not one.is_spent}
 
     # An auditor's duties.
 
@@ -127,7 +145,7 @@ class Scrubber:
 
     async def compare(self, cell: Cell, store: BodyStore) -> None:
         """Until no walk is due: the names first, and then the strays."""
-        while job := await self._job(cell, store):
+        while not self._is_hurried() and (job := await self._job(cell, store)):
             compared, bookmarks = await self._begin_if_due(job, store)
             job.listed_after, began = compared.listed_after, clock.now()
             name: WalkName
@@ -149,6 +167,10 @@ class Scrubber:
             await note_cursor(cell.rows, name, store, coverage.cursor)
 
     # What they share.
+
+    def _is_hurried(self) -> bool:
+        """Whether a failover's comparison is running here. The auditor's own can wait for that."""
+        return any(not running.task.done() for running in self._running.values())
 
     async def _unless_overtaken(self, job: Job, store: BodyStore, walk: Walk) -> Coverage | None:
         """A gentle comparison takes hours, so it gives way to a failover's, and to a sign of damage."""

@@ -6,9 +6,9 @@ the cursor, and go on in another process. So every page is safe to do twice.
 
 import asyncio
 import math
-from collections import Counter
-from collections.abc import AsyncGenerator, AsyncIterator, Sequence
-from contextlib import aclosing
+from collections import Counter, defaultdict
+from collections.abc import AsyncGenerator, AsyncIterator, Iterator, Sequence
+from contextlib import aclosing, contextmanager
 from dataclasses import dataclass, field
 
 from msgspec import json
@@ -35,7 +35,7 @@ Walk = AsyncGenerator[tuple[str | None, int]]
 """After each page, the cursor that resumes behind it, and how many keys it had. The last cursor may be None."""
 
 _PAGE, _MOST_PASSED_OVER = 2_500, 20_000
-_STEP_S = 1.0
+STEP_S = 1.0
 _AT = "at "
 
 
@@ -62,6 +62,8 @@ class Job:
     found: Counter[str] = field(default_factory=Counter)
     unread: int = 0
     compared: Counter[str] = field(default_factory=Counter)
+    waited: dict[str, float] = field(default_factory=lambda: defaultdict(float))
+    """Seconds, by what it waited for. Several waits may go side by side."""
 
     @property
     def page_size(self) -> int:
@@ -82,10 +84,21 @@ class Job:
             async for reached, count in walk:
                 keys += count
                 await asyncio.sleep(began + keys / self.keys_per_s - clock.now())
-                if reached is None or clock.now() - began >= _STEP_S:
+                if reached is None or clock.now() - began >= STEP_S:
                     cursor = reached
                     break
+        return self.coverage(cursor, keys)
+
+    def coverage(self, cursor: str | None, keys: int) -> Coverage:
         return Coverage(cursor, keys, dict(self.found), self.unread, dict(self.compared))
+
+    @contextmanager
+    def waiting_for(self, what: str) -> Iterator[None]:
+        began = clock.now()
+        try:
+            yield
+        finally:
+            self.waited[what] += clock.now() - began
 
     async def confirm(self, *cells: Cell, through: Version = 0) -> None:
         """Call this after reading these cells' rows, at either site, and before acting on what they said.
@@ -158,16 +171,17 @@ def key_of(cursor: str) -> Key | None:
 
 
 async def outlined(
-    job: Job, store: BodyStore, after: Key | None = None, headway: Headway | None = None
+    job: Job, store: BodyStore, after: Key | None = None, headway: Headway | None = None, pages: int = 1
 ) -> AsyncIterator[tuple[Key, list[Outline]]]:
     """Each page's last key, and its outlines, which cost a fraction of what heads do. A walk that is in a hurry
     takes longer pages while they have none, as when it looks for pages among ten times as many files."""
-    size = job.page_size
+    size = least = pages * job.page_size
     while True:
-        after, outlines = await (headway or Headway()).step(job.cell.rows.outlines, after, size, store)
+        with job.waiting_for("rows"):
+            after, outlines = await (headway or Headway()).step(job.cell.rows.outlines, after, size, store)
         if after is None:
             return
-        size = min(2 * size, _MOST_PASSED_OVER) if job.is_hurried and not outlines else job.page_size
+        size = min(2 * size, _MOST_PASSED_OVER) if job.is_hurried and not outlines else least
         yield after, [outline for outline in outlines if outline[1] <= job.horizon]
 
 

@@ -22,11 +22,14 @@ from siteswitch.payload import CHUNK_BYTES, Payload
 from siteswitch.protocol.originals import Original, folder_of, source_of
 from siteswitch.stores.base import StoreError
 from siteswitch.stores.endpoints import Endpoints, failed
+from siteswitch.stores.quickest import Quickest
 from siteswitch.stores.s3.resolver import Resolver
 from siteswitch.stores.s3.signing import NO_CONTENT, error_code, signed, tls_for
 from siteswitch.stores.s3.throttling import patiently
 
 _PAGE = 1000
+_LISTED_WEIGHT_BYTES = 1500
+"""A listing gets as long as a write of so much for each name, before another node is asked too."""
 _IRREGULAR = re.compile(r"(^|/)\.{0,2}(/|\Z)|[\x00-\x1f\x7f]")
 REDIRECT = "X-Amz-Website-Redirect-Location"
 STORED_HEADERS = (
@@ -91,8 +94,10 @@ class ExactBucket:
 
     def __init__(self, blobs: BlobsConfig, bucket: str, prefix: str = "", *, acls: bool = False) -> None:
         self._config, self._name, self._has_acls = blobs, f"bucket {bucket}", acls
-        self._nodes = Endpoints(self._name, (f"{url.rstrip('/')}/{quote(bucket)}" for url in blobs.endpoints), _ERRORS)
+        self._urls = [f"{url.rstrip('/')}/{quote(bucket)}" for url in blobs.endpoints]
+        self._nodes, self.listers = Endpoints(self._name, self._urls, _ERRORS), Quickest[str]()
         self._prefix, self.source = folder_of(prefix), source_of(bucket, prefix)
+        self._has_signed = False
 
     async def page_after(self, start: str, after: str) -> list[Listed]:
         """The next objects whose names begin with `start`. Empty only at the end."""
@@ -223,12 +228,13 @@ class ExactBucket:
 
     async def _listing(self, start: str, most: int, cursor: dict[str, str]) -> bytes:
         query = {"list-type": 2, "encoding-type": "url", "max-keys": most, "prefix": self._prefix + start, **cursor}
-        response = await self._get(f"?{urlencode(query, quote_via=quote)}", most * 400)
-        try:
-            async with response:
+
+        async def read(node: str) -> bytes:
+            async with await self._send("GET", f"{node}?{urlencode(query, quote_via=quote)}") as response:
                 return await response.read()
-        except _ERRORS as error:
-            raise failed(self._name, error) from error
+
+        with self.listers.turn(self._urls, most / _PAGE) as first:
+            return await patiently(partial(self._nodes.call, read, most * _LISTED_WEIGHT_BYTES, first))
 
     def _parse(self, answer: bytes) -> tuple[list[Listed], str | None]:
         try:
@@ -266,11 +272,9 @@ class ExactBucket:
         except Rejected as error:
             raise Rejected(f"{self._prefix + name!r} in {self._name}", error.status, error.code) from error
 
-    async def _get(
-        self, rest: str, size: int = 0, method: str = "GET", *, is_signed: bool = True
-    ) -> aiohttp.ClientResponse:
+    async def _get(self, rest: str, method: str = "GET", *, is_signed: bool = True) -> aiohttp.ClientResponse:
         send = partial(self._send, method, is_signed=is_signed)
-        return await patiently(lambda: self._nodes.call(lambda node: send(node + rest), size))
+        return await patiently(lambda: self._nodes.call(lambda node: send(node + rest)))
 
     async def _send(
         self,
@@ -284,7 +288,7 @@ class ExactBucket:
         response = await self._session.request(
             method,
             URL(url, encoded=True),
-            headers=await asyncio.to_thread(signed, self._config, method, url, headers, digest) if is_signed else None,
+            headers=await self._signed(method, url, headers, digest) if is_signed else None,
             data=body,
             ssl=tls_for(self._config),
             allow_redirects=False,
@@ -297,6 +301,13 @@ class ExactBucket:
         if response.status >= 500:  # Another node may do better.
             raise OSError(f"HTTP {response.status} {code}".rstrip())
         raise Rejected(self._name, response.status, code)
+
+    async def _signed(self, method: str, url: str, headers: Mapping[str, str] | None, digest: bytes) -> dict[str, str]:
+        """Only the first is left to a thread, since it loads a library. A thread waits long for a busy event loop."""
+        sign = partial(signed, self._config, method, url, headers, digest)
+        sent = sign() if self._has_signed else await asyncio.to_thread(sign)
+        self._has_signed = True
+        return sent
 
     async def _body(self, response: aiohttp.ClientResponse) -> Payload:
         try:

@@ -8,7 +8,9 @@ in base 64 instead, because Garage takes keys of about 480 bytes at most.
 import base64
 import binascii
 import re
+import string
 import zlib
+from collections.abc import Sequence
 
 from siteswitch.protocol import versions
 from siteswitch.protocol.keys import key_hash
@@ -19,6 +21,8 @@ _SEGMENT = 200
 _ENCODED = "=/"
 _PLAIN = re.compile(r"[A-Za-z0-9_-]*")
 _UNSAFE = re.compile(rb"[^A-Za-z0-9_-]")
+_SAFE_BYTES, _BETWEEN = f"{string.ascii_letters}{string.digits}_-".encode(), b"\xff"
+"""No text in UTF-8 has the latter."""
 _ESCAPE = r"=(?:[0189A-F][0-9A-F]|2[0-9ABCEF]|3[A-F]|[46]0|5[B-E]|7[B-F])"
 """Of a byte that needs one."""
 _SHORT_NAME = re.compile(
@@ -45,6 +49,22 @@ def name_of(object_: ObjectId) -> str:
         encoded = base64.urlsafe_b64encode(name.encode()).decode()
         written = f"{_ENCODED}{encoded[: len(encoded) // 2]}/{encoded[len(encoded) // 2 :]}"
     return f"{PREFIX}{_escape(kind)}/{written}.{versions.show(version)}"
+
+
+def names_of(objects: Sequence[ObjectId]) -> list[str]:
+    """`name_of` for each, at a fraction of the cost. A page's names are escaped together, a byte value at a time."""
+    if not objects:
+        return []
+    joined = _BETWEEN.join([key[1].encode() for key, _ in objects]).replace(b"=", b"=3D")
+    for byte in set(joined.translate(None, _SAFE_BYTES + _BETWEEN + b"=")):
+        joined = joined.replace(bytes([byte]), b"=%02X" % byte)
+    escaped = joined.decode("latin-1").split(_BETWEEN.decode("latin-1"))
+    folders = {kind: f"{PREFIX}{_escape(kind)}/" for kind in {key[0] for key, _ in objects}}
+    shown = versions.show_each([version for _, version in objects])
+    return [
+        f"{folders[object_[0][0]]}{written}.{version}" if len(written) <= _SEGMENT else name_of(object_)
+        for object_, written, version in zip(objects, escaped, shown, strict=True)
+    ]
 
 
 def hashed_object_of(stored: str) -> tuple[int, versions.Version] | None:

@@ -51,7 +51,8 @@ class Remote:
     """No simulated store adopts an application's tables."""
     get_nearest = skim_part = None
     """Nor has any more than one replica."""
-    sightings = list_tokens = listed = None
+    sightings = list_tokens = listed = pages_by_node = None
+    nodes = 1
     """Nor does a listing give more than names."""
     favour = None
     """Nor has any connections to spare."""

@@ -45,6 +45,7 @@ from siteswitch.stores.cassandra.timestamps import PLAIN, removal_above
 from siteswitch.stores.endpoints import DEADLINE_SECONDS, Connection, Endpoints
 from siteswitch.stores.object_names import name_of, object_of
 from siteswitch.stores.ownership import VETTED_S, Ownership
+from siteswitch.stores.quickest import Quickest
 
 _PART_BYTES = 256 << 10
 _PARTS_AT_ONCE = 8
@@ -63,6 +64,8 @@ _INSERT = "INSERT INTO {keyspace}.bodies_v1 (name, part, parts, bytes) VALUES (?
 _REMOVALS_AT_ONCE = 2
 _TIMESTAMP_READS_AT_ONCE = 6
 _LEAST_PAGE, _PAGE = 16, 1000
+_LISTING_WEIGHT_BYTES = 3 << 20
+"""A page of a listing gets as long as a write of so much, which is over a second, before another host is asked too."""
 _LOWEST_TOKEN = -(1 << 63)
 _REOPEN_AFTER_SECONDS = 5.0
 _UNUSED_SECONDS = 60.0
@@ -149,6 +152,9 @@ class _Host:
         self.is_spare = False
         self._unused: asyncio.TimerHandle | None = None
         self._is_closed = False
+
+    def __str__(self) -> str:
+        return self._address
 
     def _new_session(self) -> Connection[Any]:
         return Connection(self._open, _close)
@@ -293,6 +299,7 @@ class CassandraBodies:
         # A request costs far more than the page that it brings, so the gets of one turn of the event loop share one.
         self._gets = Batcher(Tasks(), self._first_parts, at_once=1_000, size=_GETS_PER_READ)
         self._ring = Ring(self._hosts, _Host.tokens)
+        self.nodes, self._listers = len(self._hosts), Quickest[_Host]()
         self._nearest_gets = Batcher(Tasks(), partial(self._from_one, None), at_once=1_000, size=_GETS_PER_READ)
         self._bulk_reading = asyncio.Semaphore(_BULK_READS_AT_ONCE)
         self._puts = Batcher(
@@ -430,9 +437,12 @@ class CassandraBodies:
         )
         while True:
             values = int(after or above), through, self._scanned_at_once
-            host = self._ring.host_after(values[0], self._scanned_at_once)
+            replicas = self._ring.hosts_after(values[0], self._scanned_at_once)
             try:
-                rows = await self._execute(query, *values, sent_bytes=_PAGE * 1000, consistency=consistency, first=host)
+                with self._listers.turn(replicas, self._scanned_at_once / _PAGE) as host:
+                    rows = await self._execute(
+                        query, *values, sent_bytes=_LISTING_WEIGHT_BYTES, consistency=consistency, first=host
+                    )
             except StoreError:  # A node reads each body that it lists, so a page of large ones can time out.
                 self._scanned_at_once = max(self._scanned_at_once // 4, _LEAST_PAGE)
                 raise
@@ -441,6 +451,9 @@ class CassandraBodies:
                 return
             after = str(rows[-1][0])
             yield after, [object_of(name) or name for _, name in rows]
+
+    def pages_by_node(self) -> str:
+        return self._listers.take_account()
 
     async def beacon(self, name: str = "") -> Version:
         return (await self._beacon(name))[0]

@@ -71,11 +71,18 @@ class Ring(Generic[Host]):
     def host_of(self, name: str) -> Host | None:
         return self._host_at(token_of(name)) if self._hosts else None
 
-    def host_after(self, token: int, names: int) -> Host | None:
-        """For a listing of so many names. Any other host would be sent each of their bodies."""
+    def hosts_after(self, token: int, names: int) -> list[Host]:
+        """The usual replicas, for a listing of so many names. Any other host would be sent each of their bodies."""
+        if len(self._listed) <= _USUAL_REPLICAS:
+            return self._listed
         self._named += names
         self._learn_if_due()
-        return self._host_at(token + 1) if self._hosts else None
+        first, replicas = bisect_left(self._tokens, token + 1), dict[Host, None]()
+        for at in range(first, first + len(self._hosts)):
+            replicas[self._hosts[at % len(self._hosts)]] = None
+            if len(replicas) == _USUAL_REPLICAS:
+                break
+        return list(replicas)
 
     def _host_at(self, token: int) -> Host:
         return self._hosts[bisect_left(self._tokens, token) % len(self._hosts)]

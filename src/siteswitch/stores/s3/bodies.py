@@ -26,7 +26,7 @@ from siteswitch.runtime.tasks import each
 from siteswitch.stores.adopted_bucket import ExactBucket
 from siteswitch.stores.base import ObjectId, StoreError, Unreadable
 from siteswitch.stores.endpoints import Endpoints, failed
-from siteswitch.stores.object_names import PREFIX, name_of, object_of
+from siteswitch.stores.object_names import PREFIX, name_of, names_of, object_of
 from siteswitch.stores.ownership import Ownership
 from siteswitch.stores.s3 import checks as s3_checks
 from siteswitch.stores.s3 import forks as s3_forks
@@ -102,7 +102,7 @@ class S3Bodies:
         self._large_digests = asyncio.Semaphore(_LARGE_READS_AT_ONCE)
         self._small = SmallObjects(config)
         self._size_limit = SizeLimit(config, f"{s3_checks.RESERVED}-absent")
-        self.sightings, self._finder = Sightings(), s3_listing.Finder()
+        self.sightings, self._finder = Sightings(), s3_listing.Finder(len(config.endpoints))
         self._authority = Authority(config.ca_file)
         self._opened: tuple[tuple[str | None, str, str], Endpoints[S3Store]] | None = None
         self._trials: set[tuple[str, str | None]] = set()
@@ -275,7 +275,7 @@ class S3Bodies:
         self, objects: Sequence[ObjectId], rest: Callable[[int], Awaitable[None]]
     ) -> list[tuple[int, bytes] | None]:
         """Each one's size and stamp by the listing, or None. It lists little else if their keys are neighbours."""
-        names, headway = [name_of(object_) for object_ in objects], Headway()
+        names, headway = names_of(objects), Headway()
 
         async def page_after(after: str, most: int) -> Traits:
             await self.ownership.vet(self.owner)
@@ -284,6 +284,9 @@ class S3Bodies:
 
         found = await self._finder.find(names, partial(headway.step, page_after), rest)
         return [(one[0], stamp_of(one[1])) if (one := found.get(name)) else None for name in names]
+
+    def pages_by_node(self) -> str:
+        return self._exact.listers.take_account()
 
     async def _parsed(self, answer: bytes, start: str, after: str) -> Traits:
         return {one.name: (one.size, one.etag) for one in await self._exact.page_in(answer, start, after)}

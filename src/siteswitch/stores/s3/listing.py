@@ -21,6 +21,7 @@ from siteswitch.runtime import clock
 from siteswitch.runtime.tasks import Signal, together
 from siteswitch.runtime.window import Window
 from siteswitch.stores.adopted_bucket import ExactBucket, Listed, is_regular
+from siteswitch.stores.base import NEEDED_NAMES_PER_S
 from siteswitch.stores.object_names import PREFIX, object_of
 
 T = TypeVar("T")
@@ -29,6 +30,7 @@ PAGE = 1000
 END = "\U0010ffff"
 _PAST_OURS = f"{PREFIX}~"
 _LEAST_AT_ONCE, _MOST_AT_ONCE, _STEP = 3.0, 16.0, 0.1
+_NEEDED_PER_NODE = 4
 _QUEUING = 1.8
 """A store whose pages take so many times their best has no use for more requests, and its readers wait behind them."""
 _RELEARNT_AFTER = 20
@@ -49,9 +51,14 @@ async def next_page(store: S3Store, exact: ExactBucket, after: str) -> tuple[str
 
 class _Width:
     """How many listings go side by side. A cluster spends most of a page's time waiting for its own nodes, and gains
-    from many. One busy node gains nothing."""
+    from many. One busy node gains nothing.
 
-    def __init__(self) -> None:
+    It narrows when pages queue, but among several nodes not below the pace that a failover needs. On busy machines a
+    page's time varies so much that it would otherwise stay at its narrowest.
+    """
+
+    def __init__(self, nodes: int = 1) -> None:
+        self._most_needed = min(_NEEDED_PER_NODE * nodes, _MOST_AT_ONCE) if nodes > 1 else 0
         self.limit, self._usual_s, self._best_s = _LEAST_AT_ONCE, 0.0, math.inf
         self._narrow_pages = 0
 
@@ -62,7 +69,8 @@ class _Width:
         self._narrow_pages = self._narrow_pages + 1 if self.limit < _LEAST_AT_ONCE + 1 else 0
         self._best_s = self._usual_s if self._narrow_pages > _RELEARNT_AFTER else min(self._best_s, self._usual_s)
         self.limit += _STEP if self._usual_s < _QUEUING * self._best_s else -_STEP
-        self.limit = min(max(self.limit, _LEAST_AT_ONCE), _MOST_AT_ONCE)
+        needed = min(NEEDED_NAMES_PER_S * self._usual_s / PAGE + 1, self._most_needed)
+        self.limit = min(max(self.limit, needed, _LEAST_AT_ONCE), _MOST_AT_ONCE)
         return page
 
 
@@ -110,8 +118,8 @@ async def in_ranges(
 class Finder:
     """Finds given names by listing only where they lie. Callers take turns, as many at once as the store gains from."""
 
-    def __init__(self) -> None:
-        self._width = _Width()
+    def __init__(self, nodes: int = 1) -> None:
+        self._width = _Width(nodes)
         self._turns = Window(self._width.limit)
 
     async def find(

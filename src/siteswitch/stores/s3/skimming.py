@@ -10,6 +10,7 @@ import contextlib
 import logging
 import os
 import re
+import string
 import sys
 
 from msgspec import DecodeError, msgpack
@@ -28,24 +29,37 @@ Traits = dict[str, tuple[int, str]]
 _CHILDREN, _PAGES_BEFORE_CHILDREN, _NICENESS = 2, 20, 5
 _CHILD_S, _LENGTH_BYTES = 30.0, 4
 _decode = msgpack.Decoder(Tokens | None).decode
-_QUOTE = '(?:&quot;|&#34;|")?+'
 _ENTRIES = re.compile(
-    r"<Contents><Key>([\w./=-]++)</Key><LastModified>[^<]*+</LastModified>"
-    rf"<ETag>{_QUOTE}([\w-]++){_QUOTE}</ETag>(?:<Checksum\w++>\w*+</Checksum\w++>)*+<Size>(\d{{1,18}}+)</Size>",
+    r"<Contents><Key>([^<]++)</Key><LastModified>[^<]*+</LastModified>"
+    r"<ETag>([^<]++)</ETag>(?:<Checksum\w++>\w*+</Checksum\w++>)*+<Size>(\d{1,18}+)</Size>",
     re.ASCII,
 ).findall
+_IN_ETAGS = f"{string.ascii_letters}{string.digits}_-<".encode()
+_IN_NAMES = _IN_ETAGS + b"./="
+"""Each column is joined by a `<`, and is decoded and checked as one text."""
+
+
+def _has_only(text: str, allowed: bytes) -> bool:
+    return not text.encode("latin-1").translate(None, allowed)
 
 
 def skim(answer: bytes) -> Traits | None:
     text = answer.decode("latin-1")
     if not text[-100:].rstrip().endswith("</ListBucketResult>"):
         return None
+    if len(entries := _ENTRIES(text)) != text.count("<Contents"):
+        return None
+    if not entries:
+        return {}
+    name_column, etag_column, sizes = zip(*entries, strict=True)
+    names, etags = "<".join(name_column), "<".join(etag_column)
     if "<EncodingType>url<" in text:
-        text = text.replace("%2F", "/").replace("%3D", "=")
-    entries = _ENTRIES(text)
-    return (
-        {name: (int(size), etag) for name, etag, size in entries} if len(entries) == text.count("<Contents") else None
-    )
+        names = names.replace("%2F", "/").replace("%3D", "=")
+    if quote := next(filter(etags.startswith, ("&quot;", "&#34;", '"')), ""):
+        etags = etags.removeprefix(quote).removesuffix(quote).replace(f"{quote}<{quote}", "<")
+    if not (_has_only(names, _IN_NAMES) and _has_only(etags, _IN_ETAGS)):
+        return None
+    return dict(zip(names.split("<"), zip(map(int, sizes), etags.split("<"), strict=True), strict=True))
 
 
 def tokens_of(page: Traits) -> Tokens:
