@@ -12,6 +12,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from siteswitch.guard.errors import WrongSite
+from siteswitch.network.calls import Failed
 from siteswitch.protocol.cases import DAMAGE
 from siteswitch.protocol.messages.scrubbing import Coverage, Scrub, WalkName
 from siteswitch.protocol.transactions import is_row
@@ -21,7 +22,7 @@ from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.tasks import regardless
 from siteswitch.site import Site
-from siteswitch.site.auditors import ask_auditor
+from siteswitch.site.auditors import in_turn
 
 log = logging.getLogger(__name__)
 
@@ -30,8 +31,26 @@ _STEP_S = 24 * 3600.0
 """A listing is one step, and takes minutes. The network itself notices an auditor that has died."""
 _RETRY_S = 30
 _FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.05, 2.0
+_KEPT_S = 30.0
 _PAGE = 1000
 _LEAST_REST_S, _MOST_REST_S = 30, 3600
+
+
+class _Walker:
+    """The auditor that takes a walk's steps. Each change costs the pages in hand, so one that stands in for another
+    keeps the walk for a while."""
+
+    def __init__(self, site: Site, place: str, turn: int) -> None:
+        self._auditors, self._turn = site.auditors[place], turn
+        self._names = in_turn(site.config, place, turn)
+        self._standing_in, self._until = 0, -math.inf
+
+    async def ask(self, step: Scrub) -> Coverage:
+        """If all have been passed over, the walk's own is tried anyway."""
+        able = self._auditors.able(self._turn + self._standing_in * (clock.now() < self._until))
+        if (chosen := self._names.index(able[0]) if able else 0) != self._standing_in:
+            self._standing_in, self._until = chosen, clock.now() + _KEPT_S
+        return await self._auditors.call(self._names[chosen], step, _STEP_S, (Failed,))
 
 
 @dataclass
@@ -112,10 +131,11 @@ class Walks:
 
     async def _take_steps(self, place: str, call: Scrub) -> None:
         name = " ".join(filter(None, ["scrub", place, call.walk, str(call.part), call.store]))
+        turn = call.part + (call.store == "content")  # So a lone cell's two stores get a core each.
+        walker = _Walker(self.site, place, turn)
         while (stored := self.cursors.get(name, "at ")) != _FINISHED:
             step = replace(call, cursor=stored.removeprefix("at "))
-            turn = call.part + (call.store == "content")  # So a lone cell's two stores get a core each.
-            coverage = await self._step(partial(ask_auditor, self.site, place, turn, step, _STEP_S))
+            coverage = await self._step(partial(walker.ask, step))
             self.cursors[name] = _FINISHED if coverage.cursor is None else f"at {coverage.cursor}"
             self.keys += coverage.keys
             for of, bodies in {"unread": coverage.unread, **coverage.compared}.items():

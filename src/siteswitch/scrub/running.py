@@ -17,8 +17,8 @@ from siteswitch.scrub.listing import pages_by_node
 from siteswitch.scrub.walk import STEP_S, Job, Unsettled, Walk
 
 log = logging.getLogger(__name__)
-_UNWANTED_S = 30.0
-"""A walk ends once no controller has asked about it for so long."""
+_UNHEEDED_S, _UNWANTED_S = 3.0, 60.0
+"""A walk rests, and then ends, once no controller has asked about it for so long. Another auditor may have it."""
 _KEPT_CURSORS = 32
 """A controller that takes over knows only the last cursor that was stored."""
 _LOGGED_S = 60.0
@@ -56,6 +56,7 @@ class Running:
         """What it has done since it gave that cursor. A fault is raised only once all before it has been given."""
         given = self._given[cursor]
         self._callers += 1
+        self._moved.notify()
         try:
             await self._moved.until(self.task.done, STEP_S)
             await self._moved.until(lambda: self.task.done() or self._reached is not given, math.inf)
@@ -73,13 +74,17 @@ class Running:
             async for cursor, keys in walk:
                 self._reached = self._job.coverage(cursor, self._reached.keys + keys)
                 self._moved.notify()
+                await self._moved.until(lambda: self._is_wanted(_UNHEEDED_S), math.inf)
         self._reached = self._job.coverage(None, self._reached.keys)
         if self._call.walk != "unstamped" or self._reached.keys:
             self._log("took")
 
+    def _is_wanted(self, within_s: float) -> bool:
+        return bool(self._callers) or clock.now() < self._asked_at + within_s
+
     async def _watch(self) -> None:
         logged_at = clock.now()
-        while self._callers or clock.now() < self._asked_at + _UNWANTED_S:
+        while self._is_wanted(_UNWANTED_S):
             await asyncio.sleep(STEP_S)
             if clock.now() >= logged_at + _LOGGED_S:
                 logged_at = clock.now()
