@@ -161,6 +161,22 @@ async def test_a_late_reply_goes_to_no_other_call(tmp_path):
             assert answers == [(5, [key[1].encode()]) for key in keys]
 
 
+async def test_an_eviction_outlasts_a_short_pause_but_a_node_that_has_failed_one_gets_a_single_try(tmp_path):
+    with other_servers.redis(tmp_path) as config:
+        async with opened(config) as cache:
+            await persist(lambda: cache.reset(5), 30)
+            tries, run = [], cache._run
+            cache._run = lambda *arguments: tries.append(None) or run(*arguments)
+            command(config, "CLIENT", "PAUSE", "600")
+            assert await cache.evict([(("page", "Paused"), 3)]) == []
+            command(config, "CLIENT", "PAUSE", "600000")
+            for expected in (3, 1):
+                tries.clear()
+                with pytest.raises(StoreError):
+                    await cache.evict([(("page", "Paused"), 4)])
+                assert len(tries) == expected
+
+
 async def test_a_connection_that_the_node_closed_while_idle_fails_no_call(tmp_path):
     with other_servers.redis(tmp_path) as config:
         async with opened(config) as cache:

@@ -32,6 +32,9 @@ _TIMEOUT_SECONDS = 0.45
 _FAR_TIMEOUT_SECONDS = 5.0
 """For the other site's nodes. No reader waits for those, and a first call takes seven round trips."""
 _RECONNECT_AFTER_SECONDS = 2.0
+_EVICTION_TRIES = 3
+"""A node that misses one eviction is emptied, and all its reads then go to the databases. So one that took the last
+eviction is tried again: either it or this process may only have stood still for a moment."""
 _ENTRY_SECONDS = 43_200, 86_400
 """Each fill draws from this range, or all that a new process has filled would expire at once."""
 _TICKET_SECONDS = 30
@@ -202,6 +205,7 @@ class ValkeyCache:
         self.claimed: Callable[[], str] = str
         self.is_informed: Callable[[Version], Awaitable[bool]] | None = None
         self._left_at = -math.inf
+        self._eviction_tries, self._took_eviction = 1 if far else _EVICTION_TRIES, True
 
     async def server(self) -> str:
         try:
@@ -313,9 +317,22 @@ class ValkeyCache:
         dropped: list[Key] = []
         for batch in batches(objects, _BATCH):
             names = [_entry(key) for key, _ in batch] + [_ticket(key) for key, _ in batch]
-            indexes = await self._run(_EVICT, names, [_stamp(version) for _, version in batch])
+            indexes = await self._run_eviction(names, [_stamp(version) for _, version in batch])
             dropped += [batch[index][0] for index in indexes]
         return dropped
+
+    async def _run_eviction(self, names: list[bytes], stamps: list[bytes]) -> Any:
+        tries_left = self._eviction_tries if self._took_eviction else 1
+        while True:
+            try:
+                indexes = await self._run(_EVICT, names, stamps)
+            except StoreError:
+                if not (tries_left := tries_left - 1):
+                    self._took_eviction = False
+                    raise
+            else:
+                self._took_eviction = True
+                return indexes
 
     async def advance(self, since: Version, to: Version) -> bool:
         return bool(await self._run(_ADVANCE, [_MARK, _RUN, _PLACE], [_stamp(since), _stamp(to), self._place]))
