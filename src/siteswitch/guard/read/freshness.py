@@ -15,10 +15,12 @@ from typing import Any
 
 from msgspec import Struct
 
-from siteswitch.guard.errors import Unavailable
+from siteswitch.guard.errors import Missing, Unavailable
 from siteswitch.guard.lease import Lease
 from siteswitch.guard.read.doubts import Doubts, Moment
 from siteswitch.guard.read.held import Copy
+from siteswitch.guard.read.lately_lost import LatelyLost
+from siteswitch.guard.read.lost import LOST
 from siteswitch.payload import Payload
 from siteswitch.protocol.journal import LATE_CELLS_S
 from siteswitch.protocol.keys import Key, no_head
@@ -249,6 +251,7 @@ class Freshness:
     def __init__(self, site: Site, lease: Lease) -> None:
         self._stores, self._lease, self._holder = site.stores, lease, lease.holder
         self.doubts = Doubts(lease.holder, len(site.stores.rows))
+        self._lately_lost = LatelyLost(lease.holder)
         self._renewers: dict[int, _Confirm] = {}
         self._alike: dict[tuple[int, ...], tuple[int, ...]] = {}
         self._nodes = [
@@ -323,8 +326,11 @@ class Freshness:
             return ()
         return self._stores.cache_homes(key)
 
-    async def look_up(self, key: Key, *, use_cache: bool = True) -> Pointer:
-        """As of a store that is up to the holder's floor at the moment of returning. Judge it before any wait."""
+    async def look_up(self, key: Key, *, use_cache: bool = True, to_serve: bool = False) -> Pointer:
+        """As of a store that is up to the holder's floor at the moment of returning. Judge it before any wait.
+
+        If the caller is `to_serve` this very key, it may raise `Missing` for a lost one.
+        """
         if self._holder.closed_shards:
             await self._lease.await_promotion(self._stores.shard_index(key), LATE_CELLS_S)
         ticket = None
@@ -337,10 +343,14 @@ class Freshness:
                             return Pointer(*cached, cached=True, node=node)
                         ticket = node, number
                         break
+        if to_serve and self._lately_lost.is_still_lost(key, ticket):
+            raise Missing(LOST)
         shard = self._stores.shard_index(key)
         for _ in range(_ATTEMPTS):
             current = await self._rows[shard].submit(key)
             if self._believes(shard, current.floors):
+                if to_serve and ticket and current.states.get(key) == "open":
+                    self._lately_lost.note(key, ticket, current.lost[key][-1].version)
                 return _pointer(current, key, ticket if self._may_fill(current.floors) else None)
         raise Unavailable("This site's database is still catching up.")
 

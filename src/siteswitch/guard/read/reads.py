@@ -188,7 +188,7 @@ class Reader:
         failed = None
         try:
             for attempt in range(_ATTEMPTS):
-                pointer = await self.freshness.look_up(key, use_cache=attempt == 0)
+                pointer = await self.freshness.look_up(key, use_cache=attempt == 0, to_serve=True)
                 # What was live after the read began may be returned, whatever is deleted or forgotten later.
                 if await self._is_live(pointer):
                     if pointer.row.head.version == failed:
