@@ -20,7 +20,7 @@ from collections import defaultdict
 from pathlib import Path
 
 TIMED = """
-    recovery.report.cell:read_window recovery.report.cell:examine recovery.report.cell:_look
+    recovery.report.cell:read_window recovery.report.cell:examine recovery.report.cell:look_at_stores
     recovery.report.examine:flaws recovery.report.examine:with_broken_links operations.report:Reporting._vouch
     operations.report:Reporting._check_unchanged operations.failover:_check_failover operations.moves:_choose_scribe
     operations.run:Run.save recovery.promote:Promotion._take_out_lost recovery.promote:Promotion._decide

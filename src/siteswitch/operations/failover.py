@@ -212,17 +212,20 @@ async def _report(run: Run, reporting: Reporting, written: asyncio.Task[str | No
         operation.leave_unchecked(state.waiting)
         if state.waiting and reporting.unchecked <= set(state.waiting) and clock.now() - began > _WAITING_S:
             return await _answer_early(run, reporting)
+    # Each of these waits for the slowest cell, so they are asked at once.
+    counting = site.tasks.spawn(run.count([operation.id], by="finding"))
+    unsettled = site.tasks.spawn(site.stores.casebook.unsettled())
     if (doubt := written.result()) is not None:
         operation.leave_unchecked(())
         operation.complete = not doubt
         operation.doubt = doubt
         await run.save()
         await persist(lambda: site.journal.amend(Reported(site.name, operation.id)), 60)
-    lines = sum((await run.count([operation.id], by="finding")).values())
+    lines = sum((await counting).values())
     next_step = f"Comparing the stores with the rows may add more. {_after_the_report(site)}"
     if lines and operation.repairs_at_once:
         next_step = f"Whatever needs no rejoin is being repaired now. {next_step}"
-    for id_ in sorted(await site.stores.casebook.unsettled() - {operation.id}):
+    for id_ in sorted(await unsettled - {operation.id}):
         if any(state == "open" for _, state in await site.stores.casebook.counts(id_)):
             next_step += f" Findings of {id_} are still open too: see `report --operation {id_}`."
     if not operation.complete:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import math
 from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator
 
@@ -20,6 +21,7 @@ from siteswitch.runtime.tasks import together
 from siteswitch.site import Site
 from siteswitch.site.auditors import in_turn
 
+log = logging.getLogger(__name__)
 _DURABLE: tuple[Lane, ...] = ("tombstones", "rows", "content", "blobs")
 _STRAGGLERS_S = 3.0
 _PATIENT_S = 180.0
@@ -70,7 +72,8 @@ async def is_silent(site: Site) -> bool:
 
 async def await_peer(run: Run, version: Version, cells: Collection[int] | None = None) -> None:
     """`await_marks` as an operation's step: it shows its progress, and gives up on a site that has gone silent."""
-    site, first, heard_at = run.site, None, clock.now()
+    site, first, heard_at, began = run.site, None, clock.now(), clock.now()
+    awaited_s: dict[Lane, float] = {}
 
     def show(done: int, total: int) -> None:
         """These are the journal's records. Under some steps' names they would pass for a count of keys."""
@@ -79,6 +82,7 @@ async def await_peer(run: Run, version: Version, cells: Collection[int] | None =
 
     def meanwhile(behind: dict[Lane, Version]) -> None:
         nonlocal first, heard_at
+        awaited_s.update(dict.fromkeys(behind, clock.now() - began))
         if run.colleagues.reachable(site.peer_name):
             heard_at = clock.now()
         if clock.now() - heard_at > UNREACHABLE_S:
@@ -91,6 +95,7 @@ async def await_peer(run: Run, version: Version, cells: Collection[int] | None =
 
     await await_marks(site, version, _PATIENT_S, cells=cells, through_copy=True, meanwhile=meanwhile)
     if first is not None:
+        log.info("%s caught up on %s", site.peer_name, ", ".join(f"{k} after {s:.1f} s" for k, s in awaited_s.items()))
         run.wait_for("")
         show(sequence_of(version) - first, sequence_of(version) - first)
 

@@ -3,8 +3,9 @@
 import asyncio
 import contextlib
 from collections import Counter
-from collections.abc import Collection, Iterable
+from collections.abc import Awaitable, Callable, Collection, Iterable
 from functools import partial
+from typing import TypeVar
 
 from siteswitch.operations.run import Ended, Run
 from siteswitch.protocol.cases import LOST
@@ -13,6 +14,7 @@ from siteswitch.protocol.messages.recovery import Repair, Share, Tally
 from siteswitch.protocol.operations import REPAIR
 from siteswitch.protocol.versions import Version
 from siteswitch.recovery.losses.accounts import expect_whole, list_losses
+from siteswitch.recovery.repair.listing import SILENT_S
 from siteswitch.recovery.worker import Workers
 from siteswitch.runtime.faults import FAULTS, in_plain_words
 from siteswitch.runtime.retry import Headway, persist
@@ -20,6 +22,7 @@ from siteswitch.runtime.tasks import together
 from siteswitch.stores.base import Casebook
 from siteswitch.stores.cell import Cell
 
+T = TypeVar("T")
 _ATTEMPTS = 4
 """For each share of a pass: one for each auditor that may fail, and one for the controller itself."""
 _ADMISSION_S, _REFILL_S = 2.0, 15.0
@@ -55,8 +58,15 @@ class Repairs:
         self.lost_by_cell: dict[int, int] = {}
         """How many of the open lines that were last counted are of lost writes."""
         self._to_list: set[int] = set()
+        self._silent: set[int] = set()
+        """The cells that have been waited for in vain, and have not answered since."""
         self._done: dict[Share, int] = {}
         self._total = self._done_before = 0
+
+    @property
+    def has_left_out_a_cell(self) -> bool:
+        """In the last `repair_all`, for a fault at either site."""
+        return bool(self.passed_over) or len(self.peer_cells) < len(self._site.stores.cells)
 
     async def count(self, operations: Iterable[str | None] = (None,)) -> Counter[str]:
         """Lines by state, in the cells that answer. With no operations named, conflicts count as they are listed."""
@@ -83,18 +93,32 @@ class Repairs:
             self.all_ended_by = journal.tip.last if journal.decisive(await journal.survey()) else 0
 
     async def _count(self, cell: int, operation: str | None = None) -> Counter[str]:
-        states = Counter[str]()
         if cell not in self.passed_over:
             try:
-                counts = await self._site.stores.cells[cell].findings.counts(operation)
-                self.lost_by_cell[cell] = sum(counts.get((finding, "open"), 0) for finding in LOST)
-                for (_, state), lines in counts.items():
-                    states[state] += lines
-                if operation is None and states.keys() & UNSETTLED:
-                    states["conflict"] = await self._site.stores.cells[cell].findings.conflicts()
+                return await self._ask(cell, partial(self._read_counts, cell, operation))
             except FAULTS as error:
                 self.passed_over[cell] = in_plain_words(error)
+        return Counter()
+
+    async def _read_counts(self, cell: int, operation: str | None) -> Counter[str]:
+        findings, states = self._site.stores.cells[cell].findings, Counter[str]()
+        counts = await findings.counts(operation)
+        self.lost_by_cell[cell] = sum(counts.get((finding, "open"), 0) for finding in LOST)
+        for (_, state), lines in counts.items():
+            states[state] += lines
+        if operation is None and states.keys() & UNSETTLED:
+            states["conflict"] = await findings.conflicts()
         return states
+
+    async def _ask(self, cell: int, work: Callable[[], Awaitable[T]]) -> T:
+        """One call that times out does not make a cell dead. A dead one is waited for only once."""
+        try:
+            answer = await persist(work, 0 if cell in self._silent else SILENT_S)
+        except FAULTS:
+            self._silent.add(cell)
+            raise
+        self._silent.discard(cell)
+        return answer
 
     async def has_any_come_back(self) -> bool:
         """Of the cells that were passed over for a fault. It waits a little for them."""
@@ -128,14 +152,15 @@ class Repairs:
         self.unlisted.pop(cell.index, None)
         try:
             await self._await_whole(cell)
-            await list_losses(self._site, cell, cell.rows, with_peer=cell.index in self.peer_cells)
+            listing = partial(list_losses, self._site, cell, cell.rows, with_peer=cell.index in self.peer_cells)
+            await self._ask(cell.index, listing)
         except FAULTS as error:
             self.unlisted[cell.index] = in_plain_words(error)
 
     async def _await_whole(self, cell: Cell) -> None:
         """Until then it cannot say what is lost. A full copy begins only once the other site is a member."""
         site = self._site
-        await cell.rows.marks()  # One that does not answer is not waited for.
+        await self._ask(cell.index, cell.rows.marks)  # One that does not answer is not being refilled.
         refilled = site.journal.state.sites[site.peer_name].standing == "member"
         await persist(partial(expect_whole, site, cell), _REFILL_S if refilled else _ADMISSION_S)
 

@@ -1,5 +1,6 @@
 """Takes carried puts from the journal: a site needs nothing of the other for those."""
 
+import asyncio
 from collections.abc import Container, Iterable, Mapping, Sequence
 from functools import partial
 from typing import NamedTuple
@@ -229,16 +230,25 @@ async def _evidence(
     cell: Cell, early: Sequence[Intent], absent: Sequence[Intent], elsewhere: Iterable[Loss]
 ) -> tuple[dict[bytes, Version], dict[Key, list[Known]]]:
     """The writes that are remembered for these puts' requests, and those that are known of their keys."""
-    first = await cell.rows.remembered([put.request for put in early if put.request])
     known: dict[Key, list[Known]] = {put.key: [] for put in early}
+
+    async def rows_then_losses() -> tuple[list[list[Revision]], list[Loss]]:
+        """In this order, a row that is set aside meanwhile is among the one or the other."""
+        histories = await each(known, lambda key: cell.rows.history(key, data=False), at_once=6)
+        return histories, await cell.rows.losses_above([(key, 0) for key in known])
+
+    requests = [put.request for put in early if put.request]
+    first, marks, (histories, losses) = await asyncio.gather(
+        cell.rows.remembered(requests), cell.rows.marks(), rows_then_losses()
+    )
     late = {intent.version for intent in absent}  # The old site's rows may still be arriving.
-    applied = min((await cell.rows.marks())["tombstones"])  # Up to here, a request that is not remembered has expired.
-    for history in await each(known, lambda key: cell.rows.history(key, data=False), at_once=6):
+    applied = min(marks["tombstones"])  # Up to here, a request that is not remembered has expired.
+    for history in histories:
         for one in (one for one in history if one.version not in late):
             known[one.key].append(
                 Known(one.version, one.request if one.version > applied else None, True, one.conditional)
             )
-    for loss in (*await cell.rows.losses_above([(key, 0) for key in known]), *elsewhere):
+    for loss in (*losses, *elsewhere):
         if loss.intent.key in known:
             known[loss.intent.key].append(Known(loss.intent.version, loss.intent.request, loss.certain))
     return first, known

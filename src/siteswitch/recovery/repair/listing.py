@@ -7,6 +7,7 @@ while a key that it lists has an open finding, and nothing is read meanwhile.
 import contextlib
 import math
 from collections.abc import Awaitable, Callable, Container, Iterable, Sequence
+from functools import partial
 from itertools import chain
 from typing import NamedTuple
 
@@ -20,11 +21,14 @@ from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import batches
 from siteswitch.runtime.faults import FAULTS
+from siteswitch.runtime.retry import persist
 from siteswitch.runtime.tasks import Signal, each, together
 from siteswitch.site.links import judge_links
 from siteswitch.site.wholeness import unservable, verified
 from siteswitch.stores.sharded import Stores
 
+SILENT_S = 8.0
+"""A repair passes over a database that has failed its calls for so long. It allows a second try after a timeout."""
 _MOST_WAITING = 100_000
 _PAGE, _PAGES_AT_ONCE = 2_000, 3
 
@@ -39,13 +43,15 @@ async def with_whole_links(stores: Stores, listings: Sequence[Listing]) -> list[
     return [_noting(*ended) for ended in (await _may_end(stores, listings)).items()]
 
 
-async def _may_end(stores: Stores, listings: Sequence[Listing]) -> dict[Finding, dict[Key, Verdict]]:
+async def _may_end(
+    stores: Stores, listings: Sequence[Listing], patience_s: float = 0
+) -> dict[Finding, dict[Key, Verdict]]:
     """Each with the keys that its row still waits for. A cell that fails holds up only the rows that list its keys."""
     verdicts: dict[Link, Verdict] = {}
 
     async def check(links: list[Link]) -> None:
         with contextlib.suppress(*FAULTS):
-            verdicts.update(await _judge(stores, links))
+            verdicts.update(await persist(partial(_judge, stores, links), patience_s))
 
     await together(map(check, _by_cell(stores, listings).values()))
     return {
@@ -154,10 +160,12 @@ class WaitingRoom:
         return ready
 
     async def _still_open(self, keys: Iterable[Key]) -> set[Key]:
-        return {finding.key for finding in await self._stores.findings_of(list(keys), "open")}
+        return {
+            finding.key for finding in await persist(partial(self._stores.findings_of, list(keys), "open"), SILENT_S)
+        }
 
     async def _check(self, listings: Sequence[Listing]) -> None:
-        may_end = await _may_end(self._stores, listings)
+        may_end = await _may_end(self._stores, listings, SILENT_S)
         for finding, awaited in may_end.items():
             self._awaited.setdefault(finding, {}).update(awaited)
         await self._end(listings, may_end)

@@ -5,6 +5,7 @@ So the cost follows the lag, not the size of the stores, and doing it again give
 """
 
 import asyncio
+import logging
 from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import TypeVar
@@ -18,20 +19,23 @@ from siteswitch.protocol.trust import Copying, Empty, Trust
 from siteswitch.protocol.versions import Version
 from siteswitch.recovery.report.carried import HeadStart
 from siteswitch.recovery.report.examine import examine
-from siteswitch.recovery.report.window import PAGE, Window, passes, read_window
+from siteswitch.recovery.report.window import PAGE, PAGES_AT_ONCE, Window, await_late_cells, passes, read_window
 from siteswitch.replication.losses import declare_moot
 from siteswitch.replication.trust import watch
+from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import batches
 from siteswitch.runtime.faults import FAULTS, in_plain_words
+from siteswitch.runtime.retry import persist
 from siteswitch.runtime.tasks import each, together
 from siteswitch.site import Site
 from siteswitch.site.notices import doubt_keys
 from siteswitch.stores.base import StoreError
 from siteswitch.stores.cell import Cell
 
+log = logging.getLogger(__name__)
 T = TypeVar("T")
-_PAGES_AT_ONCE = 6
-_ANSWER_S = 10.0
+ANSWER_S = 10.0
+"""How long a report waits for a store's watermark. To give up costs the cell's whole report."""
 
 
 async def report_share(site: Site, share: Share, task: Report, tally: Tally) -> None:
@@ -58,7 +62,8 @@ async def report_share(site: Site, share: Share, task: Report, tally: Tally) -> 
         await insist(partial(site.stores.casebook.record, findings))
         tally.done += len(keys)
 
-    before = await insist(partial(_look, site, cell))
+    began = clock.now()
+    before = await insist(partial(look_at_stores, site, cell))
     start = site.journal.tip.start
     verified = {store: before[store].through or 0 for store in cell.bodies}
     since = min([failover.since, *(max(start, mark) for mark in verified.values())])
@@ -68,13 +73,21 @@ async def report_share(site: Site, share: Share, task: Report, tally: Tally) -> 
         window = await bodies.during(insist(partial(read_window, site, part, failover, since, bodies.add)))
         window.whole, window.verified = bodies.whole, verified
         tally.total = tally.done + left * len(window.written.keys() | window.lost.keys())
+        read_s = clock.now() - began
+        work: list[Awaitable[object]] = [each(window.pages(), partial(check, window), PAGES_AT_ONCE)]
+        if window.waiting and not tally.passed_over:
+            work.append(await_late_cells(site, share, failover, window))
+        else:
+            window.waited.set()
+        await together(work)
         tally.passed_over |= bool(window.waiting)
-        await each(window.pages(), partial(check, window), _PAGES_AT_ONCE)
+        story = "cell %d had read its window after %.2f s, and examined %d keys after %.2f"
+        log.info(story, cell.index, read_s, tally.done, clock.now() - began)
         # A later failover could not tell, once a delete has removed the write that replaced them.
         for moot in batches(list(window.moot.values()), PAGE):
             await insist(partial(declare_moot, site, moot))
     unfilled = "" if share.cell or share.part else await insist(partial(_check_tables, site, failover.operation))
-    after = await insist(partial(_look, site, cell))
+    after = await insist(partial(look_at_stores, site, cell))
     if changed := [store for store in cell.bodies if not after[store].continues(before[store])]:
         raise gone_backwards(changed[0])
     whole = [store for store in cell.bodies if (after[store].through or 0) >= since]
@@ -85,7 +98,8 @@ async def report_share(site: Site, share: Share, task: Report, tally: Tally) -> 
 async def vouch(site: Site, share: Share, task: Vouch) -> None:
     cell = site.stores.cells[share.cell]
     stores = [store for store in cell.bodies if store in task.checked]
-    moved = await together(watch.vouch(cell, store, *task.checked[store], task.opened) for store in stores)
+    moves = (partial(watch.vouch, cell, store, *task.checked[store], task.opened) for store in stores)
+    moved = await together(persist(move, ANSWER_S) for move in moves)
     if not all(moved):
         raise gone_backwards(stores[moved.index(False)])
 
@@ -94,9 +108,9 @@ def gone_backwards(store: Store) -> StoreError:
     return StoreError(f"its store for {store} may have gone backwards while it was checked")
 
 
-async def _look(site: Site, cell: Cell) -> dict[Store, Trust]:
+async def look_at_stores(site: Site, cell: Cell) -> dict[Store, Trust]:
     """A silent store may have lost anything, so the report waits for it."""
-    looks = await watch.look(site, cell, _ANSWER_S)
+    looks = await watch.look(site, cell, ANSWER_S)
     if silent := [store for store, trust in looks.items() if trust.through is None]:
         raise StoreError(f"its store for {' and '.join(silent)} does not answer")
     return looks

@@ -1,5 +1,6 @@
 """Holds one page of a report's keys against the stores. It changes only what it takes from the journal."""
 
+import asyncio
 from collections.abc import Collection, Iterable, Sequence
 from functools import partial
 
@@ -19,12 +20,13 @@ from siteswitch.recovery.report.window import Window
 from siteswitch.replication.bodies import intents_of, missing_bodies
 from siteswitch.replication.losses import finding_of, transaction_note
 from siteswitch.runtime.limiter import Priority
-from siteswitch.runtime.tasks import together
+from siteswitch.runtime.tasks import each, together
 from siteswitch.site import Site, links
 from siteswitch.site.wholeness import SAMPLE, Flaw, by_sample, flaws, verified
 from siteswitch.stores.base import Bodies, Rows
 
 _ARRIVING = "its body was still arriving from the keepers"
+_HISTORIES_AT_ONCE = 4
 
 
 def _findings_for(
@@ -117,16 +119,22 @@ async def _flawed_behind(site: Site, window: Window, keys: Collection[Key], list
 async def examine(site: Site, operation: str, window: Window, keys: list[Key]) -> list[Finding]:
     """The lines of these keys of one cell. Losses that turn out not to matter are added to the window's `moot`."""
     stores = site.stores
-    heads = await stores.heads(filter(window.lost.__contains__, keys))
-    known = by_key(await stores.findings_of(keys))
+    with_losses = [key for key in keys if key in window.lost]
+    rows = stores.shard(keys[0])
+    heads, lines, own_voids = await asyncio.gather(
+        stores.heads(with_losses), stores.findings_of(keys), rows.voids() if with_losses else asyncio.sleep(0, [])
+    )
+    known = by_key(lines)
     notes = {f.key: f for some in known.values() for f in some if f.operation == promotion_notes(operation)}
     newest = {key: window.written[key] for key in keys if key in window.written}
     lost: dict[Key, list[Loss]] = {}
     state = site.journal.state
-    voids = [*state.voids, *await stores.shard(keys[0]).voids()] if heads else []
-    replaced = await _known_replaced(stores.shard(keys[0]), window, heads.values()) if heads else set()
-    for key in filter(window.lost.__contains__, keys):
-        standing = await _standing(site, window, key, heads.get(key))
+    voids = [*state.voids, *own_voids] if heads else []
+    replaced, standings = await asyncio.gather(
+        _known_replaced(rows, window, heads.values()),
+        each(with_losses, lambda key: _standing(site, window, key, heads.get(key)), _HISTORIES_AT_ONCE),
+    )
+    for key, standing in zip(with_losses, standings, strict=True):
         others = Dossier(finding for finding in known.get(key, ()) if finding.operation != operation)
         for loss in window.losses(key):
             if others.of_write(version := loss.intent.version):
@@ -174,7 +182,9 @@ async def examine(site: Site, operation: str, window: Window, keys: list[Key]) -
     await together(check_bodies(store) for store in stores.bodies)
     listed = {newest[key].version for key, at_fault in faults.items() if at_fault != {"rows"}}
     behind = await _flawed_behind(site, window, faults, listed)
-    whole = await stores.heads(key for key, intent in newest.items() if key not in faults and not intent.deleted)
+    if sound := [key for key, intent in newest.items() if key not in faults and not intent.deleted]:
+        await window.waited.wait()  # Only what they list needs the other cells.
+    whole = await stores.heads(sound)
     for key, head in whole.items() if window.waiting else ():
         whole[key] = replace(
             head, links=tuple(k for k in head.links if stores.shard_index(k.key) not in window.waiting)
@@ -191,4 +201,4 @@ async def examine(site: Site, operation: str, window: Window, keys: list[Key]) -
         replace(f, note=_ARRIVING) if f.finding == "dangling" and f.version in arriving else f for f in findings
     ]
     writes = [*newest.values(), *behind, *(loss.intent for losses in lost.values() for loss in losses)]
-    return await with_actions(stores.shard(keys[0]), findings, writes)
+    return await with_actions(rows, findings, writes)

@@ -1,27 +1,31 @@
 """The writes that a report must look at, by key."""
 
 import asyncio
+import contextlib
 import math
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
-from itertools import chain, dropwhile, islice
+from itertools import dropwhile, islice
 
 from siteswitch.config import BodyStore
 from siteswitch.network.calls import Unreachable
-from siteswitch.protocol.journal import LATE_CELLS_S, Carriage, Intent, Loss, PendingFailover
+from siteswitch.protocol.journal import Carriage, Intent, Loss, PendingFailover
 from siteswitch.protocol.keys import Key
-from siteswitch.protocol.ledger import BrokenChain, Ledger
+from siteswitch.protocol.ledger import Batch, BrokenChain, Ledger
 from siteswitch.protocol.messages.keepers import Read
 from siteswitch.protocol.messages.recovery import Share
 from siteswitch.protocol.versions import Version, epoch_of, sequence_of
-from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import batches
+from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.tasks import chained
 from siteswitch.site import Site
 from siteswitch.site.losses import pages_of_losses
 
-PAGE = 1_500
+PAGE, PAGES_AT_ONCE = 1_500, 6
+_LEAST_PAGE = 250
 _PACE_S = 0.02
+_LATE_CELLS_S = 6.0
+"""A report that has waited so long for other cells goes on without them, and is written again when they are back."""
 _BETWEEN_PAUSES = 250
 _LEAST_READ = 10
 _VERSIONS_PER_PASS = 220_000
@@ -53,15 +57,19 @@ class Window:
     moot: dict[Version, Loss] = field(default_factory=dict)
     """What this report has found not to matter."""
     waiting: tuple[int, ...] = ()
-    """The cells that had not been promoted when it was read."""
-
-    def keys(self) -> Iterator[Key]:
-        return chain(self.written, (key for key in self.lost if key not in self.written))
+    """The cells that have not been promoted. Links to their keys are passed over."""
+    waited: asyncio.Event = field(default_factory=asyncio.Event)
+    """`waiting` will not change any more."""
+    read: Version = 0
+    """The entry up to which the journal was read."""
 
     def pages(self) -> Iterator[list[Key]]:
-        keys = self.keys()
-        while page := list(islice(keys, PAGE)):
-            yield page
+        """Lost keys need only their own cell, so they are spread over all workers. Each page of the others asks every
+        cell about its links, and reads a sample of its files."""
+        lost_page = min(max(math.ceil(len(self.lost) / PAGES_AT_ONCE), _LEAST_PAGE), PAGE)
+        for keys, size in ((key for key in self.written if key not in self.lost), PAGE), (iter(self.lost), lost_page):
+            while page := list(islice(keys, size)):
+                yield page
 
     def add_write(self, intent: Intent) -> None:
         if intent.carriage and not intent.forwarded and self.carried.get(intent.key, intent).version <= intent.version:
@@ -143,7 +151,7 @@ async def read_window(
     # What every keeper has collected since was verified here.
     start = max(since, min((tip.start for tip in journal.tips.values()), default=0))
     past, ledger = await site.feed.recall(start, share.cell, failover.opened)
-    known, late_at = max(journal.tip.safe, failover.opened), 0.0
+    known = max(journal.tip.safe, failover.opened)
     async for batch in chained(past, journal.follow(ledger, pace_s=_PACE_S)):
         for intents in batches(batch.committed, _BETWEEN_PAUSES):
             for intent in intents:
@@ -155,24 +163,43 @@ async def read_window(
             # One of this site's own later writes was lost by a restore, and is listed as damage.
             if loss.intent.version < failover.opened and share.has(loss.intent.key):
                 window.add_loss(loss)
-        if batch.state and batch.state.opened >= failover.opened:
-            if not batch.state.failover or batch.state.failover.opened != failover.opened:
-                raise Unreachable("the journal no longer waits for this report")
-            now = batch.state.failover
+        now, window.read = _failover_in(batch, failover) or now, batch.read
         if batch.read >= known and now.promoted and share.cell not in now.waiting:
-            # A report that passes over a late cell's keys has to be written again.
-            late_at = late_at or clock.now() + LATE_CELLS_S
-            if not now.waiting or clock.now() >= late_at:
-                break
+            break
     if now.since < since:
         await _extend_back(site, share, window, now.since, ledger.read)
     # An earlier failover's report may never have been finished, or may be only at the site that is now lost.
     # And the journal has none of the rows that this site's own promotion has just voided.
     rows = site.stores.rows[share.cell]
-    for above, below in [(0, window.since + 1), *await rows.voids()]:
+
+    async def add_losses(above: Version, below: Version) -> None:
         async for losses in pages_of_losses(rows, PAGE, after=above, below=below, unreleased=True):
             for loss in losses:
                 if share.has(loss.intent.key):
                     window.add_loss(loss)
+
+    voids, _ = await asyncio.gather(rows.voids(), add_losses(0, window.since + 1))
+    for above, below in voids:
+        await add_losses(above, below)
     window.waiting = now.waiting
     return window
+
+
+async def await_late_cells(site: Site, share: Share, failover: PendingFailover, window: Window) -> None:
+    """Clears the window's `waiting` once those cells are promoted, unless one of them began below the window. It may
+    then have lost a key that a row from before the window lists."""
+    with contextlib.suppress(TimeoutError, *FAULTS):
+        async with asyncio.timeout(_LATE_CELLS_S):
+            async for batch in site.journal.follow(Ledger(window.read, share.whole_cell), pace_s=_PACE_S):
+                if (now := _failover_in(batch, failover)) and now.promoted and not now.waiting:
+                    window.waiting = window.waiting if now.since < window.since else ()
+                    break
+    window.waited.set()
+
+
+def _failover_in(batch: Batch, failover: PendingFailover) -> PendingFailover | None:
+    if not batch.state or batch.state.opened < failover.opened:
+        return None
+    if not batch.state.failover or batch.state.failover.opened != failover.opened:
+        raise Unreachable("the journal no longer waits for this report")
+    return batch.state.failover
