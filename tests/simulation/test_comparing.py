@@ -5,10 +5,11 @@ import asyncio
 import pytest
 from test_vanished_bodies import is_verified, lines, many, no_walk, offences, written
 
+from siteswitch.operations import verify
 from siteswitch.payload import Payload
 from siteswitch.protocol.keys import key_hash
 from siteswitch.protocol.operations import Failover
-from siteswitch.scrub import bodies, scrubber, walk
+from siteswitch.scrub import by_rows, scrubber, walk
 from siteswitch.scrub.scrubber import Scrubber
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.layout import Layout
@@ -37,7 +38,7 @@ def buckets(monkeypatch):
     monkeypatch.setattr(Remote, "listed", property(of_blobs))
     monkeypatch.setattr(Scrubber, "read_slowly", no_walk)
     monkeypatch.setattr(walk, "_PAGE", PAGE)
-    monkeypatch.setattr(bodies, "_LISTED_AHEAD", 10)
+    monkeypatch.setattr(by_rows, "_LISTED_AHEAD", 10)
 
 
 async def until_asked(count):
@@ -142,6 +143,11 @@ def test_a_slow_auditors_part_of_a_shared_store_is_listed_by_others(monkeypatch,
     assert offences(list_slowly, Layout(shards=8, auditors=8), slow=slow) == []
 
 
+async def unverified_shards(world, failover):
+    desk = world.services["west-controller-0"]
+    return verify.unverified_shards((await world.ask("west-controller-0", desk.report(failover.id), 10))[0])
+
+
 async def fail_beside_a_slow_cell(world, clients, faults, operator):
     faults.loses_data = True
     objects, west = await written(clients, many("blobs", 20)), world.storage.sites["west"].bodies["blobs"]
@@ -160,9 +166,12 @@ async def fail_beside_a_slow_cell(world, clients, faults, operator):
         west.lose(objects)
         scrubber.compare_names = troubled
         failover = await operator.order(Failover("west"))
+        assert await unverified_shards(world, failover) == [0, 1]
         assert not await is_verified(world, failover, 50)
         assert lines(world, "west", failover.id).keys() == {key for key, _ in objects if key_hash(key) % 2 == 0}
+        assert await unverified_shards(world, failover) == [1]
         assert await is_verified(world, failover, 15)
+        assert await unverified_shards(world, failover) == []
         assert lines(world, "west", failover.id).keys() == {key for key, _ in objects}
         scrubber.compare_names = compare_names
 

@@ -5,7 +5,7 @@ import contextlib
 import logging
 import math
 from collections import Counter
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Collection, Iterable
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -34,6 +34,10 @@ _FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.05, 2.0
 _KEPT_S = 30.0
 _PAGE = 1000
 _LEAST_REST_S, _MOST_REST_S = 30, 3600
+
+
+def _name(place: str, call: Scrub) -> str:
+    return " ".join(filter(None, ["scrub", place, call.walk, str(call.part), call.store]))
 
 
 class _Walker:
@@ -73,10 +77,23 @@ class Walks:
         """How many bodies were `unread`, or were compared in one of the ways in `Coverage`, under any controller."""
         return int(self.cursors.get(f"scrub {of}", 0))
 
-    async def take(self, walks: Iterable[WalkName], places: Iterable[str]) -> None:
+    async def take(
+        self, walks: Iterable[WalkName], places: Iterable[str], parts: Collection[int] | None = None
+    ) -> None:
         """To their ends, in every cell at once. One that fails lets the others finish before it raises."""
         calls = [(place, call) for walk in walks for place in places for call in self._calls(walk, place)]
-        await regardless(self._walk(*call) for call in calls)
+        await regardless(self._walk(place, call) for place, call in calls if parts is None or call.part in parts)
+
+    def unfinished(self, walk: WalkName, place: str) -> set[int]:
+        """The cells in which it has not ended."""
+        return {call.part for call in self._calls(walk, place) if self.cursors.get(_name(place, call)) != _FINISHED}
+
+    def with_unstamped(self) -> set[int]:
+        """The cells with a file that was listed, and was neither compared by its recorded ETag nor read. All of them,
+        unless the cells' counts add up to the whole: an earlier release's controller counts only that."""
+        counts = {cell.index: self.total(f"unstamped in {cell.index}") for cell in self.site.stores.cells}
+        adds_up = 0 < self.total("size") == self.total("stamp") + self.total("stamping") + sum(counts.values())
+        return {cell for cell, count in counts.items() if count or not adds_up}
 
     def _calls(self, walk: WalkName, place: str) -> list[Scrub]:
         stores, rate = self.site.stores_of(place), self.terms.keys_per_s
@@ -130,7 +147,7 @@ class Walks:
             self._sound -= 1
 
     async def _take_steps(self, place: str, call: Scrub) -> None:
-        name = " ".join(filter(None, ["scrub", place, call.walk, str(call.part), call.store]))
+        name = _name(place, call)
         turn = call.part + (call.store == "content")  # So a lone cell's two stores get a core each.
         walker = _Walker(self.site, place, turn)
         while (stored := self.cursors.get(name, "at ")) != _FINISHED:
@@ -138,7 +155,10 @@ class Walks:
             coverage = await self._step(partial(walker.ask, step))
             self.cursors[name] = _FINISHED if coverage.cursor is None else f"at {coverage.cursor}"
             self.keys += coverage.keys
-            for of, bodies in {"unread": coverage.unread, **coverage.compared}.items():
+            counts = Counter({"unread": coverage.unread, **coverage.compared})
+            if unstamped := counts["size"] and counts["size"] - counts["stamp"] - counts["stamping"]:
+                counts[f"unstamped in {call.part}"] = unstamped
+            for of, bodies in counts.items():
                 self.cursors[f"scrub {of}"] = str(self.total(of) + bodies)
             self.found.update(coverage.found)
             await self.after_step()

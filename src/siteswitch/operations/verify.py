@@ -29,6 +29,7 @@ from siteswitch.site import Site
 
 _ADMITTED_S = 3.0
 _SAVED_S = 0.5
+_UNVERIFIED = "unverified"
 
 
 async def verify_failovers(site: Site, repairing: asyncio.Lock) -> None:
@@ -84,7 +85,23 @@ async def as_it_stands(site: Site, failover: Operation) -> Operation:
                 doubt = "cannot be checked just now, so nothing shows that it has all its lines"
             if doubt:
                 _reopen(failover := replace(failover), f"{site.name}'s database {doubt}")
+    if isinstance(failover.order, Failover) and not failover.stores_verified and failover.order.to in site.config.sites:
+        shards = sorted(_find_unverified(site, failover.order.to, failover))
+        failover = replace(failover, resume=failover.resume | {_UNVERIFIED: " ".join(map(str, shards))})
     return failover
+
+
+def unverified_shards(report: Operation) -> list[int]:
+    """Of what `as_it_stands` gives."""
+    return list(map(int, report.resume.get(_UNVERIFIED, "").split()))
+
+
+def _find_unverified(site: Site, place: str, failover: Operation) -> set[int]:
+    """Those whose bodies may not all have been compared. Once all have, those whose rows may list a missing one."""
+    walks = _walks(site, failover.id, 0, failover.cursors)
+    unstamped = walks.with_unstamped() & walks.unfinished("unstamped", place) if walks.total("size") else set()
+    uncompared = walks.unfinished("names", place) | unstamped
+    return uncompared or walks.unfinished("links", place) or {cell.index for cell in site.stores.cells}
 
 
 def _is_in_force(site: Site, operation: Operation) -> bool:
@@ -155,9 +172,8 @@ def _walks(site: Site, operation: str, horizon: Version, cursors: dict[str, str]
 async def _compare_in_full(walks: Walks) -> None:
     site = walks.site
     await _compare(walks)
-    # Every file that was listed has been compared by its recorded ETag or been read, or else the rest are read now.
-    if not 0 < walks.total("size") == walks.total("stamp") + walks.total("stamping"):
-        await walks.take(["unstamped"], [site.name])  # Last, since after an upgrade or a bulk load it reads every file.
+    # Last, since after an upgrade or a bulk load it reads every file.
+    await walks.take(["unstamped"], [site.name], walks.with_unstamped())
     if walks.total("spoiled"):
         await Walks(site, walks.terms, {}, walks.after_step).take(["links"], [site.name])
 

@@ -5,6 +5,7 @@
 | `compare` | The decisions, with no I/O |
 | `walk` | What all walks share: their terms, their pages and their findings |
 | `listing` | Which bodies a store lists, as tokens |
+| `by_rows` | Sorts the rows by a listing of just their names, in a child process |
 | `bodies`, `links`, `strays`, `rows`, `caches` | One walk each |
 | `mend` | Fetches a damaged body from the other site, or reports it |
 | `mender` | When to mend what nobody asked about, and when to stop trusting a store |

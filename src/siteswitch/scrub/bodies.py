@@ -13,19 +13,19 @@ from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
 
-from msgspec import Struct, json
+from msgspec import json
 from msgspec.structs import replace
 
 from siteswitch.config import BodyStore
 from siteswitch.protocol.keys import Head, Key
 from siteswitch.protocol.naming import shard_name
-from siteswitch.protocol.versions import Version
 from siteswitch.runtime.batcher import batches
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.limiter import Priority
 from siteswitch.runtime.retry import Headway
-from siteswitch.runtime.tasks import each_streamed, together, worked_ahead
-from siteswitch.scrub.compare import RANGES, Sampler, expected, sort_listed
+from siteswitch.runtime.tasks import each_streamed, together
+from siteswitch.scrub.by_rows import Terms, sorted_runs
+from siteswitch.scrub.compare import RANGES, Doubts, Progress, Sampler, expected
 from siteswitch.scrub.listing import can_follow_rows, has_stamps, take_inventory
 from siteswitch.scrub.pace import Pace, sharing_the_loop
 from siteswitch.scrub.walk import Job, Walk, cursor_of, heads_of, key_of, outlined, pages
@@ -37,15 +37,11 @@ _READING = "reading "
 """Begins the cursor of a comparison whose sample has failed."""
 _AFTER = "after "
 """Begins that of one which follows the rows."""
-_LISTED_AHEAD = 48
-"""Pages of rows, which are about 2 s of work. The store stays busy while one of them is late, or a sample is read."""
-_READ_TOGETHER = 4
-"""Pages of rows in one query. Each query needs the last one's answer, and several turns of a busy event loop."""
-_SAMPLED_TOGETHER, _SAMPLES_AT_ONCE = 5, 8
+_SAMPLED_TOGETHER, _SAMPLES_AT_ONCE = 4, 12
 _READ_PAGE = 500
 _PAGES_AT_ONCE, _FORESEEN_AT_ONCE = 3, 6
 _MOST_FORESEEN_BYTES = 256 << 20
-_FEW_UNSTAMPED, _FEW_UNSTAMPED_BYTES = 5_000, 1 << 30
+_FEW_UNSTAMPED = 5_000
 """A failover's comparison reads so many of a cell's bodies that have no stamp as it meets them. The last writes before
 a power cut always leave some, and `read_unstamped` would go through every row again to find them."""
 
@@ -110,18 +106,6 @@ async def unlisted(job: Job, store: BodyStore) -> AsyncIterator[list[Head]]:
         low = inventory.high
 
 
-_Sorted = tuple[list[Outline], list[Outline], list[Outline]]
-
-
-@dataclass
-class _Doubts:
-    """What is to be read, of some pages."""
-
-    picked: list[Outline] = field(default_factory=list)
-    absent: list[Outline] = field(default_factory=list)
-    changed: list[Outline] = field(default_factory=list)
-
-
 @dataclass
 class _Foreseen:
     """A page of rows that was read while the store was being listed."""
@@ -134,27 +118,15 @@ class _Foreseen:
     """Those of its sample that have not been read whole."""
 
 
-class _Progress(Struct):
-    """What a comparison of names takes from one step to the next."""
-
-    sampler: Sampler
-    may_read: int
-    """Of the bodies that have no stamp."""
-    may_read_bytes: int = _FEW_UNSTAMPED_BYTES
-    after: Key | None = None
-    owed: Version = 0
-    """By the store, which rises when it goes backwards."""
-
-
-def _begun(job: Job, store: BodyStore) -> _Progress:
+def _begun(job: Job, store: BodyStore) -> Progress:
     reads_few = has_stamps(job.cell, store) and job.is_hurried and not job.audit
-    return _Progress(Sampler(job.listed_after), _FEW_UNSTAMPED if reads_few else 0)
+    return Progress(Sampler(job.listed_after), _FEW_UNSTAMPED if reads_few else 0)
 
 
-async def _resumed(job: Job, store: BodyStore, cursor: str) -> _Progress:
+async def _resumed(job: Job, store: BodyStore, cursor: str) -> Progress:
     """What has been compared counts only if the store has not gone backwards since."""
     owed = (await job.cell.rows.record()).owed[store]
-    if cursor and (progress := json.decode(cursor.removeprefix(_AFTER), type=_Progress)).owed == owed:
+    if cursor and (progress := json.decode(cursor.removeprefix(_AFTER), type=Progress)).owed == owed:
         return progress
     return replace(_begun(job, store), owed=owed)
 
@@ -162,24 +134,16 @@ async def _resumed(job: Job, store: BodyStore, cursor: str) -> _Progress:
 class _Pass:
     """Confirms by reads whatever a listing does not show as the rows have it, and a sample of the rest."""
 
-    def __init__(self, job: Job, store: BodyStore, on_damage: OnDamage, progress: _Progress) -> None:
+    def __init__(self, job: Job, store: BodyStore, on_damage: OnDamage, progress: Progress) -> None:
         self._job, self._store, self._on_damage, self._progress = job, store, on_damage, progress
         self._stamped, self._headway = has_stamps(job.cell, store), Headway()
         self._sampling = asyncio.Semaphore(_SAMPLES_AT_ONCE)
         self.keys, self.believed = 0, True
         """Whether the listing can still be believed."""
 
-    def _note(
-        self, doubts: _Doubts, picked: list[Outline], same: list[Outline], changed: list[Outline], absent: list[Outline]
-    ) -> None:
-        unstamped = [one for one in same + changed if one[3] == b""]
-        self._count((listed := len(same) + len(changed)) + len(absent), listed, listed - len(unstamped))
-        self._job.compared.update(stamping=len(few := self._if_few(unstamped)))
-        doubts.picked += picked
-        doubts.absent += absent
-        doubts.changed += sorted({*changed, *few} - {*picked})
-
-    async def _confirm(self, doubts: _Doubts) -> None:
+    async def _confirm(self, doubts: Doubts) -> None:
+        self._count(doubts.names, doubts.sizes, doubts.stamps)
+        self._job.compared.update(stamping=doubts.stamping)
         with self._job.waiting_for("the sample"):
             unsound = await self._headway.step(self._read_sample, doubts.picked) if self._job.is_hurried else None
         with self._job.waiting_for("confirming"):
@@ -200,15 +164,6 @@ class _Pass:
         failed = {head.version for damage in damages for head in damage.gone + damage.unreadable}
         job.compared.update(bytes=len(heads) - len(failed))
         return [outline for outline in picked if outline[1] in failed]
-
-    def _if_few(self, unstamped: list[Outline]) -> list[Outline]:
-        """None once they have turned out to be many."""
-        if not (progress := self._progress).may_read:
-            return []
-        progress.may_read_bytes -= sum(one[2] for one in unstamped)
-        are_few = len(unstamped) <= progress.may_read and progress.may_read_bytes >= 0
-        progress.may_read = progress.may_read - len(unstamped) if are_few else 0
-        return unstamped if are_few else []
 
     async def _check(self, *groups: list[Outline]) -> None:
         job, store = self._job, self._store
@@ -296,7 +251,7 @@ class _Round(_Pass):
     async def _judge(self, outlines: list[Outline], foreseen: _Foreseen | None) -> None:
         same, changed, absent = self._inventory.sort(outlines)
         picked = self._sample_again(foreseen, same) if foreseen else self._progress.sampler.pick(same)
-        self._note(doubts := _Doubts(), picked, same, changed, absent)
+        self._progress.note(doubts := Doubts(), picked, (same, changed, absent))
         await self._confirm(doubts)
 
     def _sample_again(self, page: _Foreseen, same: list[Outline]) -> list[Outline]:
@@ -314,37 +269,21 @@ class _ByRows(_Pass):
 
     async def run(self) -> Walk:
         """Every row that a cursor has passed has been judged. It ends early if the listing cannot be believed."""
-        job, progress = self._job, self._progress
-        pace = Pace(job.busy, len(job.site.stores.cells), _LISTED_AHEAD, job.site)
-
-        async def sort(page: tuple[Key, Sequence[Outline]]) -> tuple[Key, _Sorted]:
-            last, outlines = page
-            objects, store = [outline[:2] for outline in outlines], job.cell.bodies[self._store]
-            listed = await store.listed(objects, pace.rest) if objects else []  # type: ignore[attr-defined]
-            return last, sort_listed(outlines, listed)
-
-        async def read_rows() -> AsyncIterator[tuple[Key, Sequence[Outline]]]:
-            async for last, outlines in outlined(job, self._store, progress.after, self._headway, _READ_TOGETHER):
-                *earlier, final = [*batches(outlines, job.page_size)] or [outlines]
-                for page in earlier:
-                    yield page[-1][0], page
-                yield last, final
-
-        async with contextlib.aclosing(worked_ahead(read_rows(), sort, _LISTED_AHEAD)) as runs:
-            while True:
-                with job.waiting_for("the listing"):
-                    if not (run := await anext(runs, None)):
-                        return
-                doubts, before = _Doubts(), self.keys
-                for last, (same, changed, absent) in run:
-                    self._note(doubts, progress.sampler.pick(same), same, changed, absent)
-                    if last == run[-1][0] or len(doubts.absent + doubts.changed) >= job.page_size:
-                        await self._confirm(doubts)
-                        progress.after, keys, doubts, before = last, self.keys - before, _Doubts(), self.keys
-                        yield _AFTER + json.encode(progress).decode() if self.believed else _READING, keys
-                        if not self.believed:
-                            return
-                    await asyncio.sleep(0)
+        job, site = self._job, self._job.site
+        pace = Pace(job.busy, len(site.stores.cells), site=site)
+        terms = Terms(job.cell.index, self._store, job.horizon, job.page_size, self._progress)
+        place = site.config.site(site.name) if site.reconnect else None
+        async with contextlib.aclosing(sorted_runs(job.cell.rows, job.cell.bodies[self._store], terms, place)) as runs:
+            async for run in runs:
+                await self._confirm(run.doubts)
+                job.account = run.account
+                for what, seconds in run.waited.items():
+                    job.waited[what] += seconds
+                yield _AFTER + json.encode(run.progress).decode() if self.believed else _READING, run.doubts.names
+                if not self.believed:
+                    return
+                with job.waiting_for("its pace"):
+                    await pace.rest(run.doubts.names)
 
 
 async def compare_names(job: Job, store: BodyStore, cursor: str, on_damage: OnDamage) -> Walk:

@@ -10,7 +10,7 @@ from collections.abc import Iterable, Sequence
 
 from msgspec import Struct, msgpack
 
-from siteswitch.protocol.keys import Head, Revision, key_hash
+from siteswitch.protocol.keys import Head, Key, Revision, key_hash
 from siteswitch.protocol.versions import Version
 from siteswitch.stores.base import Outline
 from siteswitch.stores.tokens import NAME_BYTES, STAMPED_BYTES, name_token, stamped_token
@@ -22,9 +22,14 @@ _SAMPLE_ONE_IN = 500
 _SAMPLE_BYTES = 4 << 20
 """Of the small bodies in each page."""
 _LARGE_BYTES = 1 << 20
+_FEW_UNSTAMPED_BYTES = 1 << 30
 _RESTING_NAMES_PER_S = 25
 _LEAST_PERIOD_S = 600
 _MOST_PERIOD_S = _LEAST_PERIOD_S << 7
+
+
+Sorted = tuple[list[Outline], list[Outline], list[Outline]]
+"""Those whose bodies are listed as they were, are listed with another size or stamp, and are not listed."""
 
 
 def expected(outlines: Iterable[Outline], *, stamped: bool) -> bytes | None:
@@ -81,9 +86,8 @@ class Inventory:
             return None
         return len(ours), [*map(len, ours)].count(STAMPED_BYTES)
 
-    def sort(self, outlines: Iterable[Outline]) -> tuple[list[Outline], list[Outline], list[Outline]]:
-        """Those whose bodies are listed as they were, are listed with another size or stamp, and are not listed. Other
-        rounds' bodies are in none."""
+    def sort(self, outlines: Iterable[Outline]) -> Sorted:
+        """Other rounds' bodies are in none of its lists."""
         same, changed, absent = list[Outline](), list[Outline](), list[Outline]()
         for outline in outlines:
             key, version, size, stamp = outline
@@ -100,9 +104,7 @@ class Inventory:
         return same, changed, absent
 
 
-def sort_listed(
-    outlines: Sequence[Outline], listed: Sequence[tuple[int, bytes] | None]
-) -> tuple[list[Outline], list[Outline], list[Outline]]:
+def sort_listed(outlines: Sequence[Outline], listed: Sequence[tuple[int, bytes] | None]) -> Sorted:
     """As `Inventory.sort`, by the size and stamp that a listing shows for each."""
     same, changed, absent = list[Outline](), list[Outline](), list[Outline]()
     for outline, shown in zip(outlines, listed, strict=True):
@@ -147,6 +149,51 @@ class Sampler(Struct):
                 room -= size
         self.picked += len(picked)
         return picked
+
+
+class Doubts(Struct):
+    """Of some pages of rows: what is to be read, and how many were compared in each of the ways in `Coverage`."""
+
+    picked: list[Outline] = []
+    absent: list[Outline] = []
+    changed: list[Outline] = []
+    names: int = 0
+    sizes: int = 0
+    stamps: int = 0
+    stamping: int = 0
+
+
+class Progress(Struct):
+    """What a comparison of names takes from one step to the next."""
+
+    sampler: Sampler
+    may_read: int
+    """Of the bodies that have no stamp."""
+    may_read_bytes: int = _FEW_UNSTAMPED_BYTES
+    after: Key | None = None
+    owed: Version = 0
+    """By the store, which rises when it goes backwards."""
+
+    def note(self, doubts: Doubts, picked: list[Outline], page: Sorted) -> None:
+        same, changed, absent = page
+        unstamped = [one for one in same + changed if one[3] == b""]
+        few, listed = self._if_few(unstamped), len(same) + len(changed)
+        doubts.names += listed + len(absent)
+        doubts.sizes += listed
+        doubts.stamps += listed - len(unstamped)
+        doubts.stamping += len(few)
+        doubts.picked += picked
+        doubts.absent += absent
+        doubts.changed += sorted({*changed, *few} - {*picked})
+
+    def _if_few(self, unstamped: list[Outline]) -> list[Outline]:
+        """None once they have turned out to be many."""
+        if not self.may_read:
+            return []
+        self.may_read_bytes -= sum(one[2] for one in unstamped)
+        are_few = len(unstamped) <= self.may_read and self.may_read_bytes >= 0
+        self.may_read = self.may_read - len(unstamped) if are_few else 0
+        return unstamped if are_few else []
 
 
 def period_s(keys: int) -> int:

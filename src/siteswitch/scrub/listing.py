@@ -25,7 +25,7 @@ from siteswitch.scrub.pace import AFTER_FAILOVER, AT_ONCE, SHARED_AFTER_FAILOVER
 from siteswitch.scrub.walk import Job
 from siteswitch.site import Site
 from siteswitch.site.auditors import ask_auditor
-from siteswitch.stores.base import Bodies, ObjectId
+from siteswitch.stores.base import ObjectId, pages_by_node
 from siteswitch.stores.cell import Cell
 from siteswitch.stores.tokens import NAME_BYTES, STAMPED_BYTES, key_hash_in, name_token
 
@@ -43,9 +43,9 @@ _HELD_S = 300.0
 _PER_NODE = 3
 """A hurried listing's requests. A part has three replicas, so two can make up for one that is starved."""
 _PIECES = 4
-_LATE_TIMES, _LEAST_LATE_S = 1.25, 5.0
-"""A part is late once it has taken so many times as long as three quarters of them, and so much longer. Only a quarter
-can be late, so their pieces ask no more of the store at once than all the parts did."""
+_LATE_TIMES, _LEAST_LATE_S = 2.0, 5.0
+"""A part is late once it has taken so many times as long as three quarters of them, and so much longer. Pieces help
+only if the auditor is the slow one. If its replicas are, the pieces hold it up, so they are not asked for early."""
 
 
 def sharing(site: Site, cell: Cell, store: BodyStore) -> list[int]:
@@ -132,12 +132,6 @@ async def _tally(
         terms = cell.index, part, store, seconds, names, names / seconds, streams, pages_by_node(bodies)
         log.info("cell %d: listing %s of the %s took %.1f s: %d names, %.0f a second, %d at once%s", *terms)
     return tally
-
-
-def pages_by_node(bodies: Bodies) -> str:
-    """For the end of a line in the log."""
-    account = getattr(bodies, "pages_by_node", None)
-    return f"; pages by node: {account()}" if account else ""
 
 
 async def _gather(job: Job, calls: list[Listing]) -> list[Part]:

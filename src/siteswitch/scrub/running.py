@@ -13,7 +13,6 @@ from contextlib import aclosing
 from siteswitch.protocol.messages.scrubbing import Coverage, Scrub
 from siteswitch.runtime import clock
 from siteswitch.runtime.tasks import Signal, first_to_end
-from siteswitch.scrub.listing import pages_by_node
 from siteswitch.scrub.walk import STEP_S, Job, Unsettled, Walk
 
 log = logging.getLogger(__name__)
@@ -94,10 +93,8 @@ class Running:
         job, call, seconds = self._job, self._call, max(clock.now() - self._began, 1e-3)
         what = _WHAT[call.store] if call.store and call.walk == "names" else _WHAT.get(call.walk, call.walk)
         waits = ", ".join(f"{name} {waited_s:.1f} s" for name, waited_s in job.waited.items())
-        if call.store == "blobs":
-            waits += pages_by_node(job.cell.bodies[call.store])
         log.info(
             "cell %d: comparing the %s %s %.1f s%s: %d names, %.0f a second; it waited for %s",
             *(call.part, what, verb, seconds, " from a cursor" * bool(call.cursor)),
-            *(self._reached.keys, self._reached.keys / seconds, waits or "nothing"),
+            *(self._reached.keys, self._reached.keys / seconds, (waits or "nothing") + job.account),
         )

@@ -64,6 +64,8 @@ class Job:
     compared: Counter[str] = field(default_factory=Counter)
     waited: dict[str, float] = field(default_factory=lambda: defaultdict(float))
     """Seconds, by what it waited for. Several waits may go side by side."""
+    account: str = ""
+    """For the end of its line in the log."""
 
     @property
     def page_size(self) -> int:
@@ -171,17 +173,17 @@ def key_of(cursor: str) -> Key | None:
 
 
 async def outlined(
-    job: Job, store: BodyStore, after: Key | None = None, headway: Headway | None = None, pages: int = 1
+    job: Job, store: BodyStore, after: Key | None = None, headway: Headway | None = None
 ) -> AsyncIterator[tuple[Key, list[Outline]]]:
     """Each page's last key, and its outlines, which cost a fraction of what heads do. A walk that is in a hurry
     takes longer pages while they have none, as when it looks for pages among ten times as many files."""
-    size = least = pages * job.page_size
+    size = job.page_size
     while True:
         with job.waiting_for("rows"):
             after, outlines = await (headway or Headway()).step(job.cell.rows.outlines, after, size, store)
         if after is None:
             return
-        size = min(2 * size, _MOST_PASSED_OVER) if job.is_hurried and not outlines else least
+        size = min(2 * size, _MOST_PASSED_OVER) if job.is_hurried and not outlines else job.page_size
         yield after, [outline for outline in outlines if outline[1] <= job.horizon]
 
 

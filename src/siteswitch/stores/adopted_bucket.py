@@ -95,7 +95,10 @@ class ExactBucket:
     def __init__(self, blobs: BlobsConfig, bucket: str, prefix: str = "", *, acls: bool = False) -> None:
         self._config, self._name, self._has_acls = blobs, f"bucket {bucket}", acls
         self._urls = [f"{url.rstrip('/')}/{quote(bucket)}" for url in blobs.endpoints]
-        self._nodes, self.listers = Endpoints(self._name, self._urls, _ERRORS), Quickest[str]()
+        self._nodes, self.listers = (
+            Endpoints(self._name, self._urls, _ERRORS),
+            Quickest[str](lambda url: URL(url).authority.rpartition("@")[2]),
+        )
         self._prefix, self.source = folder_of(prefix), source_of(bucket, prefix)
         self._has_signed = False
 

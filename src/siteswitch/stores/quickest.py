@@ -7,7 +7,7 @@ pages, and each gets as many at once as it keeps up with.
 import contextlib
 import math
 from collections import Counter, defaultdict
-from collections.abc import Hashable, Iterator, Sequence
+from collections.abc import Callable, Hashable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
@@ -37,7 +37,8 @@ class _Record:
 
 
 class Quickest(Generic[Node]):
-    def __init__(self) -> None:
+    def __init__(self, show: Callable[[Node], str] = str) -> None:
+        self._show = show
         self._records = defaultdict[Node, _Record](_Record)
         self._pages = Counter[Node]()
 
@@ -61,7 +62,8 @@ class Quickest(Generic[Node]):
                 record.usual_s += (took_s - record.usual_s) * (1 if is_stale else _NEWEST_WEIGHT)
             self._pages[node] += 1
 
-    def take_account(self) -> str:
-        """For a log: how many pages each node has been asked for since the last account, and their latest time."""
-        pages, self._pages = self._pages, Counter()
-        return ", ".join(f"{node} {n} at {self._records[node].usual_s:.2f} s" for node, n in pages.most_common(4))
+    def account(self) -> str:
+        """For a log: how many pages the busiest nodes have been asked for, and how long those have lately taken."""
+        return ", ".join(
+            f"{self._show(node)} {n} at {self._records[node].usual_s:.2f} s" for node, n in self._pages.most_common(4)
+        )

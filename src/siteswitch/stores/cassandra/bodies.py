@@ -453,7 +453,7 @@ class CassandraBodies:
             yield after, [object_of(name) or name for _, name in rows]
 
     def pages_by_node(self) -> str:
-        return self._listers.take_account()
+        return self._listers.account()
 
     async def beacon(self, name: str = "") -> Version:
         return (await self._beacon(name))[0]

@@ -286,7 +286,7 @@ class S3Bodies:
         return [(one[0], stamp_of(one[1])) if (one := found.get(name)) else None for name in names]
 
     def pages_by_node(self) -> str:
-        return self._exact.listers.take_account()
+        return self._exact.listers.account()
 
     async def _parsed(self, answer: bytes, start: str, after: str) -> Traits:
         return {one.name: (one.size, one.etag) for one in await self._exact.page_in(answer, start, after)}
