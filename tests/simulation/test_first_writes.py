@@ -15,6 +15,7 @@ from siteswitch.scribe import handoff
 from siteswitch_lab.simulation.clients import PAGES
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
+from siteswitch_lab.simulation.servers import Remote
 
 
 @contextmanager
@@ -211,3 +212,20 @@ async def fail_the_trial_after_a_long_fence(stall_s, world, clients, faults, ope
 @pytest.mark.parametrize("stall_s", [44, 56])
 def test_a_fence_leaves_the_trial_and_the_way_back_their_share_of_the_minute(stall_s):
     assert run_script(partial(fail_the_trial_after_a_long_fence, stall_s), Layout()).offences == []
+
+
+async def switch_to_a_slow_bucket(world, clients, faults, operator):
+    [bucket], usual = world.storage.sites["west"].servers["blobs"], Remote._call
+
+    async def call(remote, label, *arguments):
+        await asyncio.sleep(1.5 * (remote._server is bucket and label == "blobs.put"))
+        return await usual(remote, label, *arguments)
+
+    await asyncio.sleep(5)
+    with patch.object(Remote, "_call", call):
+        ended = await operator.order(Switch("west"))
+    assert ended.outcome == "done", ended.reason
+
+
+def test_a_trial_write_does_not_fail_because_the_watermark_passes_it_while_its_body_is_stored():
+    assert run_script(switch_to_a_slow_bucket, Layout()).offences == []
