@@ -12,7 +12,7 @@ SOUND = [("epochs",), ("epochs", "WIPE"), ("epochs", "ALONE"), ("epochs", "SNAPS
 SOUND += [("carried",), ("carried", "KEYED=0"), ("carried", "UPLOADS", "FAILOVERS=1")]
 SOUND += [("appends",), ("bars",), ("readers",), ("hang_ups",)]
 SOUND += [("armed",), ("drain",)]
-SOUND += [("erasing",)]
+SOUND += [("erasing",), ("owed",)]
 SOUND += [("tables",), *(("tables", more, "TROUBLES=1") for more in ("DELETES", "SCHEMA", "INCOMPLETE"))]
 SOUND += [("seats", "PUT", "TERMS=2"), ("seats", "DELETE", "TERMS=2", "CHANGES=2", "WITNESS")]
 BROKEN = [
@@ -27,6 +27,15 @@ BROKEN = [
     ("drain", "EARLIER_ROUND_STANDS"),
     ("drain", "FALLEN_WATERMARK_IGNORED"),
     ("drain", "NEW_INCARNATION_IGNORED"),
+    ("owed", "BARE_BODY_OWED"),
+    ("owed", "OWED_BEFORE_ITS_PARCEL_IS_SAFE"),
+    ("owed", "ROW_OWED"),
+    ("owed", "WRITER_VOUCHES_FOR_EARLIER_EPOCHS"),
+    ("owed", "ERASED_ONCE_SETTLED"),
+    ("owed", "DONE_AT_THE_OPENING"),
+    ("owed", "SUCCESSOR_FORGETS_THE_DEBT"),
+    ("owed", "OWED_BODY_IS_DAMAGE"),
+    ("owed", "WAY_BACK_AWAITS_THE_DEBT"),
     ("erasing", "ERASED_IN_A_RECOVERY"),
     ("erasing", "RETAINED_ONLY_WHILE_A_SITE_IS_AWAITED"),
     ("erasing", "ENDED_BEFORE_THE_STORES_ANSWER"),

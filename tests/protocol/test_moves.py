@@ -57,6 +57,13 @@ def test_the_longer_the_pause_the_later_it_is_accepted_and_never_above_what_is_a
     assert fenced_after(steady(9), budget_s=10) is None
 
 
+def test_it_does_not_wait_long_for_a_shorter_pause_than_any_round_has_promised():
+    assert 6 < fenced_after(steady(2.2)) < 10
+    uneven = [Round(seconds, 0, 0, 0, 0) for seconds in (2.4, 2.2, 1.5, 2.4, 2.3, 1.6) * 9]
+    assert fenced_after(uneven) == pytest.approx(12.4)
+    assert fenced_after(steady(3.1)) > 45
+
+
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="It waits for a shorter pause: journal/when-to-fence.md")
 @pytest.mark.parametrize(
     ("rounds", "most_s"),

@@ -35,7 +35,8 @@ class Pause:
             self._began = clock.now() - (run.left_for_s() or 0) - sum(held)  # An earlier controller left them held.
 
     def call(self, seen_step: str, begun: bool) -> Inherit:
-        return Inherit(self._run.operation.id, self._order, seen_step, begun, self._gate, self._has_jobs)
+        switch = self._run.operation
+        return Inherit(switch.id, self._order, seen_step, begun, self._gate, self._has_jobs, bool(switch.may_owe))
 
     @property
     def _has_jobs(self) -> bool:

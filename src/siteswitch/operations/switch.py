@@ -9,6 +9,7 @@ from siteswitch.network.calls import Unreachable
 from siteswitch.operations import trial, way_back
 from siteswitch.operations.jobs import JobPause
 from siteswitch.operations.moves import await_scribe, expect_epoch, follow, start_over_if_unbegun
+from siteswitch.operations.owed_bodies import await_bodies
 from siteswitch.operations.pause import Fire, Pause
 from siteswitch.operations.run import Ended, Run, counted
 from siteswitch.operations.status.gathering import Observer
@@ -17,10 +18,20 @@ from siteswitch.protocol import cases, operations
 from siteswitch.protocol.journal import DURABLE, State, Store
 from siteswitch.protocol.messages.controllers import Sync
 from siteswitch.protocol.messages.moves import Inquire, Progress
-from siteswitch.protocol.moves import FIRST_WRITE_S, JOB_START_S, MAX_PAUSE_S, Checked, release_s, trial_s, way_back_of
+from siteswitch.protocol.moves import (
+    FIRST_WRITE_S,
+    JOB_START_S,
+    MAX_PAUSE_S,
+    Checked,
+    bodies_s,
+    release_s,
+    trial_s,
+    way_back_of,
+)
 from siteswitch.protocol.steps.switch import TABLE, Seen, Step, has_fenced, is_scribe_lost, may_start_way_back
 from siteswitch.runtime import clock
 from siteswitch.runtime.retry import persist
+from siteswitch.scribe.drain import owes_bodies
 
 _LEAST_ROUND_TRIPS = 4.5
 """See `_budget_s` in `scribe/handoff.py`."""
@@ -121,6 +132,7 @@ class _Switching:
     async def _record(self) -> None:
         assert self._state
         Checked(self._state.operation, self._state.epoch).note_in(self._operation)
+        self._operation.may_owe = owes_bodies(self._site, self._state) or None
         await self._run.save()
         # Should this site be lost, the other ends the switch.
         self._site.tasks.spawn(self._run.colleagues.call_peer(Sync(), 5))
@@ -173,24 +185,33 @@ class _Switching:
 
     @property
     def _tried_s(self) -> float:
-        steps = self._run.refresh().steps
-        return sum(step.seconds for step in steps if step.name in (operations.TRY, operations.RETURN))
+        return self._spent_s(operations.TRY, operations.RETURN)
+
+    def _spent_s(self, *steps: str) -> float:
+        return sum(step.seconds for step in self._run.refresh().steps if step.name in steps)
 
     @property
     def _used_s(self) -> float:
-        return max(self._paused_s + self._tried_s, self._jobs.seconds)
+        return max(self._paused_s + self._tried_s + self._spent_s(operations.BODIES), self._jobs.seconds)
 
     async def _try_writes(self) -> Ended | None:
         site, used_s = self._site, self._used_s + (self._unattended_s or 0)
         patience_s = trial_s(used_s, self._allowed_s - self._paused_s)
         self._run.step(operations.TRY)
-        unwritten, unstarted = await asyncio.gather(
+        owed = site.tasks.spawn(await_bodies(site, self._operation, bodies_s(used_s)))
+        self._finally.callback(owed.cancel)
+        unwritten, unmet = await asyncio.gather(
             trial.after_switch(site, self._observer.survey, self._operation.id, patience_s, patient=self._run.resumed),
             self._jobs.await_start(site.name, trial_s(used_s, MAX_PAUSE_S)),
         )
-        if not (unwritten or (unstarted and self.observe().moved_here)):
+        if not (unwritten or unmet):
+            if not owed.done():
+                self._run.step(operations.BODIES)
+            unmet = await owed
+        owed.cancel()
+        if not (unwritten or (unmet and self.observe().moved_here)):
             return self._ended
-        self._operation.trial_failure = unwritten or unstarted
+        self._operation.trial_failure = unwritten or unmet
         return None
 
     async def _go_back(self) -> Ended:
@@ -223,7 +244,9 @@ async def _as_the_first(run: Run, observer: Observer) -> Ended | None:
     if (await run.state()).writer != run.site.name:
         happened = f"Switch {first.id} came first, and the writes have gone back."
         return Ended("aborted", happened, "`history` says why.")
-    return await trial.after_stuck_switch(run, observer.survey, first.id)
+    if (ended := await trial.after_stuck_switch(run, observer.survey, first.id)) or run.operation.order.dry_run:
+        return ended
+    return way_back.stuck(run, why) if (why := await await_bodies(run.site, first, bodies_s(0))) else None
 
 
 def _aborted(progress: Progress | None) -> Ended:

@@ -28,10 +28,14 @@ _TURNING_S = 1.5
 """For the way back's own check."""
 _LEAST_WAY_BACK_S = 10.0
 _MOST_RELEASE_S = 20.0
+_MOST_OWED_S = 30.0
 HUNG_S = 20.0
 _QUICK_S = 0.08
 """Accepted at once. What is accepted then doubles in this time, or sooner under a short drain timeout:"""
 _DOUBLING_S = 0.75
+_BEARABLE_S, _SAMPLED_S, _AS_GOOD = 2.5, 6.0, 1.2
+"""Among many machines some are always slow, and no round is short. After so long, a round that is about as good as the
+best so far is accepted, if it is bearable. A longer one is more likely to be a lag that will pass."""
 _QUEUE_S, _QUEUE_AWAITED_S = 0.5, 4.0
 _MARGIN = 1.5
 _LAST_CHANCE = 0.9
@@ -96,6 +100,11 @@ def trial_s(used_s: float, allowed_s: float) -> float:
     return max(SETTLING_S, min(FIRST_WRITE_S, allowed_s / 2, _spare_s(used_s)))
 
 
+def bodies_s(used_s: float) -> float:
+    """How long the new site has to store the bodies that it is owed. A store that takes none may take no put either."""
+    return max(FIRST_WRITE_S, min(_MOST_OWED_S, _spare_s(used_s)))
+
+
 def way_back_s(used_s: float) -> float:
     """The order's limit is for its own fence. Staying would be a pause with no end, so the way back is always tried."""
     return _LEAST_WAY_BACK_S + max(_spare_s(used_s), 0)
@@ -132,7 +141,7 @@ class Approach:
     def __init__(self, drain_timeout_s: float) -> None:
         self._timeout_s = drain_timeout_s
         self._keys_per_s, self._bytes_per_s = map(float, _ASSUMED)
-        self._before_s = self._short_since_s = self._queued_since_s = math.inf
+        self._before_s = self._short_since_s = self._queued_since_s = self._best_s = self._began_s = math.inf
         self.predicted_s = math.inf
         """How long the rest would take to drain after a fence."""
         self.is_late = False
@@ -146,6 +155,8 @@ class Approach:
         left_s = max(last.keys_left / self._keys_per_s, last.bytes_left / self._bytes_per_s)
         self.predicted_s = max(lag_s, left_s)
         shrinking, self._before_s = lag_s < 0.8 * self._before_s, lag_s
+        improving = _AS_GOOD * self.predicted_s < self._best_s
+        self._best_s, self._began_s = min(self._best_s, self.predicted_s), min(self._began_s, waited_s)
         late = min(1.0, waited_s / (_LAST_CHANCE * self._timeout_s))
         self.is_late = late == 1
         if max(_MARGIN * (self.predicted_s + round_trip_s), 2 * round_trip_s) > budget_s:
@@ -153,6 +164,11 @@ class Approach:
         if self._awaits_a_queue(last.queue_s - round_trip_s, waited_s) and not self.is_late:
             return False
         if self.is_long:
+            # What is as good as the best grows too, or one lucky round would be waited for again for ever.
+            sampled = (waited_s - self._began_s) / _SAMPLED_S
+            as_good_s = min(_BEARABLE_S, self._best_s * _AS_GOOD ** min(sampled, 10))
+            if sampled >= 1 and not improving and self.predicted_s <= as_good_s:
+                return True
             return (self.is_late or not shrinking) and self.predicted_s <= SHORT_S + budget_s * late**2
         self._short_since_s = min(self._short_since_s, waited_s)
         doublings = (waited_s - self._short_since_s) / min(_DOUBLING_S, self._timeout_s / 20)

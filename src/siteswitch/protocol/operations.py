@@ -149,7 +149,7 @@ COUNT, CONSENTED, HOOKS = "count the loss", "go ahead within the consent", "run 
 TURN, STOP_JOBS = "wait for an earlier operation", "stop the jobs"
 PRELUDE = CHECK, TURN, STOP_JOBS
 """The steps that leave nothing to undo."""
-TRY, RETURN = "write through a guard", "switch back"
+TRY, BODIES, RETURN = "write through a guard", "copy the last bodies", "switch back"
 SAVE, REPAIR = "save the stranded writes", "repair"
 
 
@@ -250,6 +250,8 @@ class Operation(Struct):
     """For a move, the operation after which and the epoch in which it was checked."""
     held_s = _Note("held", float)
     """For a switch, how long it had held some writes back before its pause began."""
+    may_owe = _Note("may owe", bool)
+    """For a switch, that it may open writes before every body is in its store."""
     returns_left = _Note("returns", int)
     """For a switch that had to go back and found no controller to do it, how often that may still be ordered."""
     trial_failure = _Note("failure", str)

@@ -8,6 +8,9 @@ Only evidence ends a switch: a database in a new life, or a body store whose wat
 out of sight may have been restored, so every share that uses it is proved again from the watermarks, after the fence as
 before it. The scribe orders that, since only one of them may have noticed. The followers go on raising the watermarks
 during a drain, so only the last few seconds of looking are repeated, and no copy.
+
+A drain for the `opening` waits for no body store but to bring it a bare body. Its copies of the others, and its looks
+at those stores, may trail by a few seconds before the fence, and for any time after it. `protocol/owed.py` says why.
 """
 
 import asyncio
@@ -15,14 +18,16 @@ import math
 from collections import Counter, deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from dataclasses import dataclass, replace
+from functools import partial
 
 from siteswitch.config import BodyStore
 from siteswitch.protocol.journal import Intent, Lane, Store, whole_through
 from siteswitch.protocol.ledger import Batch, Ledger
-from siteswitch.protocol.messages.moves import Amount, Reach, Reached
+from siteswitch.protocol.messages.moves import Amount, Reach, Reached, Scope
 from siteswitch.protocol.messages.recovery import Share
 from siteswitch.protocol.messages.transfers import Copied
 from siteswitch.protocol.naming import shard_name
+from siteswitch.protocol.owed import may_owe
 from siteswitch.protocol.trust import Silent, Trust
 from siteswitch.protocol.versions import Version
 from siteswitch.replication.applier import Applier
@@ -55,6 +60,10 @@ _HINDSIGHT_S = 2.0
 """Longer than any outage that a store's watch can miss, and the news of it."""
 _PROVED_S = 1.5
 """A final proof stands for so long while it is checked again. Or every cell's look would have to be quick at once."""
+_OWED_S = 5.0
+"""A round leaves no older body owed, and rests on no older look. This bounds what the new writer opens without."""
+_GLANCE_S = 0.05
+"""A body store that is down says so in this time. A slow one is not waited for."""
 
 
 @dataclass(frozen=True)
@@ -63,6 +72,15 @@ class _Doubt:
     stores: tuple[Store, ...] = ("rows",)
     """Whoever uses these must begin again."""
     has_evidence: bool = True
+
+
+@dataclass(frozen=True, eq=False)
+class _Debt:
+    """A batch's carried bodies, on their way into one store."""
+
+    store: Copied
+    writes: list[Intent]
+    made_at: float
 
 
 class Drains:
@@ -77,7 +95,7 @@ class Drains:
         if not (drain := self._running.get(name)):
             self._site.tasks.spawn(self._drop_once_unasked(name))
         if not drain or drain.attempt < call.attempt:
-            self._running[name] = Drain(self._site, call.share, call.attempt, drain)
+            self._running[name] = Drain(self._site, call.share, call.attempt, drain, call.scope)
             if drain:
                 drain.tasks.cancel()
         return await self._running[name].reach(call.version, final=call.final)
@@ -93,8 +111,12 @@ class Drains:
 class DrainApplier(Applier):
     """It waits for every write, and tries each step again until the store takes it."""
 
-    def __init__(self, site: Site, cell: Cell, life: str, marks: Mapping[Lane, Version], tasks: Tasks) -> None:
+    def __init__(
+        self, site: Site, cell: Cell, life: str, marks: Mapping[Lane, Version], tasks: Tasks, *, owes: bool = False
+    ) -> None:
+        """If it `owes`, a batch is finished before the bodies that may be owed are here."""
         super().__init__(site, cell, life, marks)
+        self._owes, self._debts = owes, dict[_Debt, None]()
         stores: list[Copied] = ["rows", *cell.bodies]
         self.hedges = {store: Hedges() for store in stores}
         self.backlogs, self.verified = Backlogs(site, tasks, _POLL_S, self._note_failure, self.hedges), Amount()
@@ -108,7 +130,8 @@ class DrainApplier(Applier):
 
     @property
     def behind(self) -> int:
-        return sum(len(batch.committed) + len(batch.transactions) for batch in self.pending.values())
+        owed = sum(len(debt.writes) for debt in self._debts)
+        return owed + sum(len(batch.committed) + len(batch.transactions) for batch in self.pending.values())
 
     def report(self, done: bool, doubt: str, again: tuple[Store, ...] = ()) -> Reached:
         left = Amount.of(intent for batch in self.pending.values() for intent in batch.committed)
@@ -146,7 +169,28 @@ class DrainApplier(Applier):
             self.refused = True
 
     async def _supply(self, store: Copied, writes: list[Intent], batch: Batch) -> None:
-        await self.backlogs.ensure(store, writes, self._site.journal.age_s(batch))
+        age_s, buckets = self._site.journal.age_s(batch), self._site.config.adopt.buckets
+        if self._owes and store != "rows" and (owed := [write for write in writes if may_owe(write, buckets)]):
+            self._debts[debt := _Debt(store, owed, clock.now() - age_s)] = None
+            self._tasks.spawn(self._pay(debt))
+            writes = [write for write in writes if not may_owe(write, buckets)]
+        await self.backlogs.ensure(store, writes, age_s)
+
+    async def _pay(self, debt: _Debt) -> None:
+        await self.backlogs.ensure(debt.store, debt.writes, clock.now() - debt.made_at)
+        del self._debts[debt]
+        self.changed.notify()
+
+    async def await_debts(self, older_than_s: float) -> None:
+        async def paid(debts: list[_Debt]) -> None:
+            while not await self.changed.until(lambda: not any(debt in self._debts for debt in debts), math.inf):
+                pass
+
+        due: dict[Copied, list[_Debt]] = {}
+        for debt in self._debts:
+            if clock.now() - debt.made_at >= older_than_s:
+                due.setdefault(debt.store, []).append(debt)
+        await together(self._step(store, partial(paid, debts)) for store, debts in due.items())
 
     async def _supply_adopted(self, rows: list[Intent], batch: Batch) -> None:
         await self.backlogs.ensure_adopted(rows, self._life)
@@ -156,7 +200,8 @@ class DrainApplier(Applier):
 
 
 class Drain:
-    def __init__(self, site: Site, share: Share, attempt: int, earlier: "Drain | None") -> None:
+    def __init__(self, site: Site, share: Share, attempt: int, earlier: "Drain | None", scope: Scope = "all") -> None:
+        self._scope = scope
         self._site, self._share, self._cell = site, share, site.stores.cells[share.cell]
         self.tasks, self.asked_at, self.attempt = Tasks(), clock.now(), attempt
         self.doubt: _Doubt | None = None
@@ -168,6 +213,10 @@ class Drain:
         self._ceilings: Mapping[Lane, Version] = earlier._old_marks() if earlier else {}
         self._first_look: dict[Store, Trust] = {}
         """At the cell's stores, before anything was checked. The proof holds only for those incarnations."""
+        self._looking: asyncio.Task[None] | None = None
+        self._looked_at = -math.inf
+        """For the `opening`, the look at the body stores that is under way, and when the last one ended."""
+        self._has_paid = False
         self._applier: DrainApplier | None = None
         self._changed = Signal()
         self._ledger = Ledger(0)
@@ -221,19 +270,48 @@ class Drain:
             if self._ledger.read != version or self._ledger.open or applier.pending:
                 self.doubt = _Doubt(f"{self._site.peer_name} opened a later epoch first")
                 return
+        if not (final and self._has_paid):  # The first proof owes nothing, which shows that the stores take bodies.
+            await applier.await_debts(_OWED_S if self._has_paid else 0)
+            self._has_paid = True
+        look = self._glance(applier, final) if self._scope == "opening" else self._look_again(applier)
         try:
-            doubt, flaw = await together([self._look_again(applier), self._flaw()])
+            doubt, flaw = await together([look, self._flaw()])
         except FAULTS as error:
-            doubt, flaw = _Doubt(str(error) or f"{self._site.name}'s stores did not answer", has_evidence=False), None
+            doubt, flaw = self._unanswered(error), None
         self.doubt = self.doubt or (flaw if final else None) or doubt
         if self._wanted == (version, final):
             self._proved_at = clock.now()
 
+    async def _glance(self, applier: DrainApplier, final: bool) -> _Doubt | None:
+        """As `_look_again`, for the database. Whatever the body stores say counts from when they say it."""
+
+        async def look_behind() -> None:
+            try:
+                doubt = await self._look_again(applier)
+            except FAULTS as error:
+                doubt = self._unanswered(error)
+            self.doubt, self._looked_at = self.doubt or doubt, clock.now()
+
+        if not self._looking or self._looking.done():
+            self._looking = self.tasks.spawn(look_behind())
+        is_due = self._looked_at == -math.inf or (not final and clock.now() - self._looked_at > _OWED_S)
+        waiting = asyncio.wait([self._looking], timeout=None if is_due else _GLANCE_S)
+        look, _ = await asyncio.gather(watch.look_at_rows(self._site, self._cell), waiting)
+        return self._restart(applier, look)
+
+    def _unanswered(self, error: BaseException) -> _Doubt:
+        return _Doubt(str(error) or f"{self._site.name}'s stores did not answer", has_evidence=False)
+
+    def _restart(self, applier: DrainApplier, look: Mapping[Store, Trust]) -> _Doubt | None:
+        if applier.refused or not look["rows"].continues(self._first_look["rows"]):
+            return _Doubt(f"{self._site.name}'s database has restarted, {_MAY_HAVE_LOST}")
+        return None
+
     async def _look_again(self, applier: DrainApplier) -> _Doubt | None:
         """Why what has been checked may not be here any more."""
         look, first = await watch.look(self._site, self._cell, _SILENT_STORE_S), self._first_look
-        if applier.refused or not look["rows"].continues(first["rows"]):
-            return _Doubt(f"{self._site.name}'s database has restarted, {_MAY_HAVE_LOST}")
+        if doubt := self._restart(applier, look):
+            return doubt
         changed = [store for store in self._cell.bodies if not look[store].continues(first[store])]
         for store in changed:
             if (through := look[store].through) is not None and through < (first[store].through or 0):
@@ -264,13 +342,17 @@ class Drain:
         marks |= {lane: min(marks[lane], max(most, site.journal.tip.start)) for lane, most in self._ceilings.items()}
         self._first_look = look
         self._trusted.append((clock.now(), {store: marks[store] for store in self._cell.bodies}))
-        applier = DrainApplier(site, self._cell, look["rows"].state.incarnation, marks, self.tasks)
+        if self._scope == "bodies":
+            marks = {store: marks[store] for store in self._cell.bodies}
+        life, owes = look["rows"].state.incarnation, self._scope == "opening"
+        applier = DrainApplier(site, self._cell, life, marks, self.tasks, owes=owes)
         applier.skip_checked(stored, site.journal.state)
         return applier
 
     async def _follow(self) -> None:
         self._applier = applier = self._applier or await self._begin()
-        self._ledger = Ledger(max(self._site.journal.tip.start, min(applier.marks.values())), self._share.whole_cell)
+        least = min(applier.marks.values(), default=self._wanted[0])
+        self._ledger = Ledger(max(self._site.journal.tip.start, least), self._share.whole_cell)
         self._changed.notify()
         await applier.run(self._batches(applier), self._share, self._ledger.read, _MAX_BATCHES)
 
@@ -279,9 +361,11 @@ class Drain:
         journal, ledger = self._site.journal, self._ledger
         async for batch in journal.follow(ledger, pace_s=_POLL_S, unsafe=True):
             state = batch.state if batch.state and batch.state.opened <= journal.tip.safe else None
+            if self._scope == "bodies":  # This site's own guards have stored the later ones.
+                batch.committed = [write for write in batch.committed if write.version <= self._wanted[0]]
             yield replace(batch, refused=[], state=state)
             applier.backlogs.forget(batch.refused)
-            if ledger.read >= journal.tip.last and applier.behind < _PREFETCH_BEHIND:
+            if self._scope != "bodies" and ledger.read >= journal.tip.last and applier.behind < _PREFETCH_BEHIND:
                 files = (i for i in ledger.open.values() if i.body and i.body.store == "blobs")
                 applier.backlogs.expect(intent for intent in files if self._share.has(intent.key))
             await applier.changed.until(lambda: applier.behind < _MAX_BEHIND, 3600)

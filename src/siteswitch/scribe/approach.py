@@ -57,7 +57,7 @@ class Approaching:
         self._obstacle, self._lent_until = "", 0.0
         self._stopped_at: float | None = None
         """When it asked for the jobs to be stopped. A job may be the website, so the pause runs from then."""
-        self.drain = SiteDrain(site, move.progress.operation, tasks)
+        self.drain = SiteDrain(site, move.progress.operation, tasks, "opening" if move.may_owe else "all")
 
     @property
     def budget_left_s(self) -> float:

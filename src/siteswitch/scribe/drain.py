@@ -1,4 +1,5 @@
-"""The new site's scribe has the auditors drain their cells, and adds up what they say.
+"""The new site's scribe has the auditors drain their cells, and adds up what they say. So does its controller, for the
+bodies that are still owed once writes have opened.
 
 It touches no store unless no auditor answers, and then it drains that cell itself.
 """
@@ -9,12 +10,15 @@ import logging
 import math
 
 from siteswitch.network.calls import Unreachable
+from siteswitch.protocol.journal import State
 from siteswitch.protocol.messages.auditors import Ping
-from siteswitch.protocol.messages.moves import Amount, Reach, Reached
+from siteswitch.protocol.messages.moves import Amount, Reach, Reached, Scope
 from siteswitch.protocol.messages.recovery import Share
+from siteswitch.protocol.owed import allows_owing
 from siteswitch.protocol.versions import Version
 from siteswitch.recovery.drain import ANSWER_S, Drains
 from siteswitch.recovery.worker import Workers
+from siteswitch.replication.parcels import carries
 from siteswitch.runtime.tasks import Signal, Tasks
 from siteswitch.site import Site
 from siteswitch.site.auditors import Auditors
@@ -27,8 +31,14 @@ _PATIENCE_S = 5.0
 _AGAIN_S = 0.05
 
 
+def owes_bodies(site: Site, state: State) -> bool:
+    """Whether a switch to this site leaves the carried bodies out of its pause."""
+    return allows_owing(state) and bool(site.config.carry_bytes) and carries(site)
+
+
 class SiteDrain:
-    def __init__(self, site: Site, operation: str, tasks: Tasks) -> None:
+    def __init__(self, site: Site, operation: str, tasks: Tasks, scope: Scope) -> None:
+        self._scope = scope
         self._site, self._operation, self._tasks, self._here = site, operation, tasks, Drains(site)
         workers = Workers(site)
         self._shares = [share for cell in site.stores.cells for share in workers.shares(cell.index)]
@@ -98,7 +108,7 @@ class SiteDrain:
                 await self._asked.until(lambda: self._call(share) != call, ANSWER_S)
 
     def _call(self, share: Share) -> Reach:
-        return Reach(self._operation, share, *self._wanted, self._attempts[share])
+        return Reach(self._operation, share, *self._wanted, self._attempts[share], self._scope)
 
     def _begin_again(self, cell: int, answer: Reached) -> None:
         """No proof counts that began before any share found its store out of sight."""

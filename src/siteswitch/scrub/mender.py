@@ -3,9 +3,11 @@ trusting the store that it is in."""
 
 import asyncio
 from collections import Counter
+from dataclasses import replace
 
 from siteswitch.config import BodyStore
-from siteswitch.protocol.keys import Key
+from siteswitch.protocol.keys import Head, Key
+from siteswitch.protocol.owed import may_be_owed
 from siteswitch.protocol.versions import NEWER_THAN_ANY
 from siteswitch.replication.trust import watch
 from siteswitch.runtime import clock
@@ -97,6 +99,8 @@ class Mender:
 
     async def _mend_cell(self, job: Job, keys: list[Key], *, missed: bool) -> list[Key]:
         heads = [head for head in (await job.cell.rows.heads(keys))[1].values() if head.body]
+        owed = await self._fetch_owed(job, heads)
+        heads = [head for head in heads if head.key not in owed]
         if heads and self._site.journal.state.writer != self._site.name:
             # The key may have a newer write by now. If that one's body is only on its way, it is no damage.
             stores = dict.fromkeys(head.body.store for head in heads if head.body)
@@ -118,5 +122,13 @@ class Mender:
                 if sum(head.version <= through for head in await job.unreported(failed)) >= _MANY:
                     await watch.report_loss(self._site, job.cell, store)
         # One that was not damaged has come back by itself, or has been replaced.
-        left = {head.key for head in mended.left}
+        left = {head.key for head in mended.left} | {key for key, is_here in owed.items() if not is_here}
         return [key for key in keys if key not in left] if can_fetch(job) else []
+
+    async def _fetch_owed(self, job: Job, heads: list[Head]) -> dict[Key, bool]:
+        """Whether each body that a switch may still owe this site is here now. Its absence was no damage."""
+        site, state, unlisted = self._site.name, self._site.journal.state, replace(job, horizon=0)
+        if not (owed := [h for h in heads if h.body and may_be_owed(state, site, h.version, [h.body.store])]):
+            return {}
+        mended = await mend(unlisted, await examine(unlisted, owed))
+        return {head.key: head not in mended.left for head in owed}

@@ -1,6 +1,7 @@
-"""Lets a read at the standby wait for a body that is on its way.
+"""Lets a read wait for a body that is on its way.
 
-Each store is copied by itself, so a row often arrives a few tenths of a second before its content or file.
+Each store is copied by itself, so a row often arrives a few tenths of a second before its content or file. At the
+writer that happens only just after a switch: see `protocol/owed.py`.
 """
 
 import asyncio
@@ -11,6 +12,7 @@ from typing import TypeVar
 from siteswitch.protocol.journal import Lane
 from siteswitch.protocol.keys import Key
 from siteswitch.protocol.leases import Holder
+from siteswitch.protocol.owed import may_be_owed
 from siteswitch.protocol.versions import Version
 from siteswitch.runtime import clock
 from siteswitch.site import Site
@@ -18,6 +20,8 @@ from siteswitch.site import Site
 T = TypeVar("T")
 
 _PAUSES_S = (0.02, 0.04, 0.09, 0.1, 0.1, 0.15, 0.2, 0.3)
+_WRITERS_PAUSES_S = (*_PAUSES_S, *[0.25] * 8)
+"""Its readers have no other site to ask."""
 _LAGGING_S = 3.0
 """After a wait in vain no read waits, since each would tie up a connection for a second. One trial at a time waits in
 the background instead, so a lag that goes on delays only the first reads."""
@@ -29,7 +33,8 @@ ON_WAIT = ContextVar[Callable[[], None]]("on_wait", default=lambda: None)
 class Transit:
     def __init__(self, site: Site, holder: Holder) -> None:
         self._site, self._holder = site.name, holder
-        self._stores: tuple[Lane, ...] = ("rows", *site.stores.bodies)
+        self._bodies: tuple[Lane, ...] = tuple(site.stores.bodies)
+        self._stores: tuple[Lane, ...] = ("rows", *self._bodies)
         self._tasks, self._lagging_until = site.tasks, 0.0
         self._trial: asyncio.Task[object] | None = None
         self._busy_until: dict[Key, float] = {}
@@ -55,10 +60,12 @@ class Transit:
     async def _wait(
         self, version: Version, look: Callable[[], Awaitable[T | None]], *, trial: bool = False
     ) -> T | None:
-        for pause_s in _PAUSES_S:
+        is_writer = (state := self._holder.state) is not None and state.writer == self._site
+        for pause_s in _WRITERS_PAUSES_S if is_writer else _PAUSES_S:
             if not self._is_due(version) or (clock.now() < self._lagging_until and not trial):
                 return None
-            ON_WAIT.get()()
+            if not is_writer:
+                ON_WAIT.get()()
             await asyncio.sleep(pause_s)
             if found := await look():
                 return found
@@ -68,5 +75,5 @@ class Transit:
     def _is_due(self, version: Version) -> bool:
         state = self._holder.state
         if not state or state.writer == self._site:
-            return False
+            return state is not None and may_be_owed(state, self._site, version, self._bodies)
         return any(version > state.sites[self._site].marks.get(store, 0) for store in self._stores)

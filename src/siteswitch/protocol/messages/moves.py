@@ -47,6 +47,8 @@ class Inherit(Call[Progress]):
     gate: Gate = "open"
     has_jobs: bool = False
     """Once it has drained, the scribe asks for the old site's jobs to be stopped, and drains on until they have."""
+    may_owe: bool = False
+    """It may open writes before the carried bodies are in their stores. The controller then sees to those."""
 
 
 class Practise(Call[Progress]):
@@ -109,6 +111,10 @@ class Reached(Struct, array_like=True):
     """Every share that uses one of these stores of the cell's must begin again."""
 
 
+Scope = Literal["all", "opening", "bodies"]
+"""What a drain proves: everything; all but the bodies that may be owed; or only the bodies. See `owed`."""
+
+
 class Reach(Call[Reached]):
     """Has an auditor make a cell hold every write that was known to be committed at this entry. Repeat it."""
 
@@ -118,6 +124,8 @@ class Reach(Call[Reached]):
     final: bool
     attempt: int = 0
     """What an earlier one has checked is forgotten."""
+    scope: Scope = "all"
+    """The same in all the calls of one operation."""
 
 
 class Prepared(Struct):

@@ -58,9 +58,20 @@ async def look(site: Site, cell: Cell, timeout_s: float = _ANSWER_S) -> dict[Sto
     """Ask each of the cell's stores, at either site. It raises if the database, which holds the states, is silent."""
     state, asking = site.journal.state, together(ask(cell, store, timeout_s) for store in cell.bodies)
     record, answers = await asyncio.gather(cell.rows.record(), asking)
+    return _trusted(site, cell, state, record, dict(zip(cell.bodies, answers, strict=True)))
+
+
+async def look_at_rows(site: Site, cell: Cell) -> dict[Store, Trust]:
+    """As `look`, with no wait for a body store."""
+    state = site.journal.state
+    return _trusted(site, cell, state, await cell.rows.record(), {})
+
+
+def _trusted(
+    site: Site, cell: Cell, state: State, record: Record, answers: Mapping[Store, Seen | Silent]
+) -> dict[Store, Trust]:
     checked = is_admitted(record, state, _site_of(site, cell), cell.index)
-    seen: dict[Store, Seen | Silent] = {"rows": Seen(record.mark("rows")) if checked else Silent()}
-    seen.update(zip(cell.bodies, answers, strict=True))
+    seen: dict[Store, Seen | Silent] = {"rows": Seen(record.mark("rows")) if checked else Silent(), **answers}
     return {store: Trust(record.state(store, site.journal.tip.start), said) for store, said in seen.items()}
 
 
