@@ -41,3 +41,20 @@ A delay of a second in the scribe would not do: it shifts the writes of clients 
 Accepting 0.3 s at once allowed a gap of 0.45 s, when the next round was often half as long. A switch now accepts 0.08 s at once, and twice as much every 0.75 s, up to the second above.
 In 14 switches under the standard and rough loads, the first round took 0.5 to 3.8 s, and the last 0.12 to 0.41 s, the round trip included.
 Open intents no longer count as left, since the [fence sends them on](forty-shards.md#the-fence).
+
+## When no short round comes
+
+At the full size a switch drained for 42 s, and then accepted the 2.1 s that it could have had much sooner. The square law was made for a lag that passes. Among 250 machines some are always
+starved, so the rounds are samples of one distribution, and waiting helps only until a good one has been seen.
+
+After 6 s of rounds, a switch now accepts one that is within 20% of the best so far, unless it has just improved on that best by as much. The 20% compounds every 6 s, or one lucky round
+would be waited for until the square law took over. This holds up to 2.5 s. A longer round still waits as before, since a lag of 3 s that ends after 25 s is worth waiting out.
+
+| Rounds, s | Accepted after, before | Now |
+| --- | --- | --- |
+| All 2.2 | 40 | 8.8 |
+| 2.4, 2.2, 1.5, 2.4, 2.3, 1.6, and again | 25 | 12.4, at a round of 1.6 |
+| All 3.1 | 53 | 53 |
+
+These are computed by the rule itself. The cost is a pause of up to 2.5 s where a lag of that size would have passed within 40 s.
+The wait for a *short* round, of under 3 s in all, is unchanged. Its expected failure in tests/protocol/test_moves.py asks for the opposite of the tests beside it, which keep the shorter pause.

@@ -72,6 +72,7 @@ DRILLS = (
     Drill("overload", pressure.overload, NO_FAILOVER, {"web": 1}),
     Drill("swamped-stores", pressure.swamped_stores, NO_FAILOVER, HA),
     Drill("starved-content", starved.starved_content, NO_FAILOVER, {"shards": 4}),
+    Drill("starved-files", starved.starved_files, NO_FAILOVER, {"carry_bytes": None}),
     Drill("famished-content", starved.famished_content, NO_FAILOVER, {"shards": 4}),
     Drill("full-disks", pressure.full_disks, NO_FAILOVER, {"size": "small"}),
     Drill("frozen-site", sites.frozen_site),

@@ -1,16 +1,18 @@
-"""A store with a small part of one processor, and auditors with a backlog to put on it."""
+"""A store with a small part of one processor, and auditors with a backlog to put on it, or switches to make."""
 
 import os
 import signal
 import threading
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 
 import psutil
 
-from siteswitch_lab.drills.base import switch_under_load
+from siteswitch_lab.drills.base import expect_writes, switch_under_load
 from siteswitch_lab.judge.trial import RECOVERY_SECONDS, Trial
+from siteswitch_lab.judge.workload import Sizes
 from siteswitch_lab.lab import Lab
 
 _PERIOD_SECONDS = 0.1
@@ -49,6 +51,33 @@ def starved(lab: Lab, name: str, share: float) -> Iterator[None]:
         over.set()
         stutterer.join()
         hold_to(processors, nice=0)
+
+
+def starved_files(trial: Trial) -> None:
+    """Ten switches while one site's Garage is starved. It then dies just as its site has taken over."""
+    sick, store = trial.standby, f"{trial.standby}-blobs-0"
+    with trial.load(file_share=0.2, file_sizes=Sizes(4096)), ThreadPoolExecutor(1) as background:
+        with starved(trial.lab, store, LEAST_SHARE):
+            for _ in range(10):
+                time.sleep(3)
+                trial.switch()
+        for _ in range(3):
+            time.sleep(3)
+            running = background.submit(trial.command, "switch", "--to", sick)
+            trial.wait_for_operation(running.done, "fence")
+            trial.wait_until(lambda: running.done() or trial.status().get("writer") == sick, every=0.01)  # noqa: B023
+            trial.fault("kill", store)
+            went_back = "switched back" in trial.require(running.result(), "done", "aborted").result["reason"]
+            if went_back:
+                expect_writes(trial, "at the old site while the other's Garage is dead")
+            trial.fault("start", store)
+            trial.settle()
+            if went_back:
+                break
+            if trial.writer == sick:
+                trial.switch()
+        trial.premise(went_back, "a Garage that dies between a switch's opening and its end")
+    switch_under_load(trial)
 
 
 def famished_content(trial: Trial) -> None:
