@@ -61,22 +61,17 @@ def starved_files(trial: Trial) -> None:
             for _ in range(10):
                 time.sleep(3)
                 trial.switch()
-        for _ in range(3):
             time.sleep(3)
             running = background.submit(trial.command, "switch", "--to", sick)
-            trial.wait_for_operation(running.done, "fence")
-            trial.wait_until(lambda: running.done() or trial.status().get("writer") == sick, every=0.01)  # noqa: B023
-            trial.fault("kill", store)
-            went_back = "switched back" in trial.require(running.result(), "done", "aborted").result["reason"]
-            if went_back:
-                expect_writes(trial, "at the old site while the other's Garage is dead")
-            trial.fault("start", store)
-            trial.settle()
-            if went_back:
-                break
-            if trial.writer == sick:
-                trial.switch()
-        trial.premise(went_back, "a Garage that dies between a switch's opening and its end")
+            trial.wait_for_operation(running.done, "open the new epoch")
+        trial.fault("kill", store)
+        reason = trial.require(running.result(), "done", "aborted").result["reason"]
+        trial.premise(
+            went_back := "switched back" in reason, "a Garage that dies between a switch's opening and its end"
+        )
+        if went_back:
+            expect_writes(trial, "at the old site while the other's Garage is dead")
+        trial.fault("start", store)
     switch_under_load(trial)
 
 
