@@ -1,11 +1,14 @@
 """The end of a switch that has opened writes before every body was in its store. See `protocol/owed.py`."""
 
+import logging
+
 from siteswitch.protocol.operations import Operation, Switch
 from siteswitch.runtime import clock
 from siteswitch.runtime.tasks import Tasks
 from siteswitch.scribe.drain import SiteDrain
 from siteswitch.site import Site
 
+log = logging.getLogger(__name__)
 _LOOK_S = 0.25
 
 
@@ -29,6 +32,7 @@ async def await_bodies(site: Site, switch: Operation, patience_s: float) -> str:
                 return f"{site.name} took over, but its {late}."
     finally:
         tasks.cancel()
+    log.info("found the last bodies in %.3f s; %s", clock.now() - began, drain.describe())
     return ""
 
 
