@@ -56,14 +56,22 @@ def starved(lab: Lab, name: str, share: float) -> Iterator[None]:
 def starved_files(trial: Trial) -> None:
     """Ten switches while one site's Garage is starved. It then dies just as its site has taken over."""
     sick, store = trial.standby, f"{trial.standby}-blobs-0"
+
+    def openings() -> int:
+        """`status` would tell of one too late."""
+        return sum(
+            trial.lab.log(node.name).read_text().count("opened epoch") for node in trial.lab.nodes(sick, "scribe")
+        )
+
     with trial.load(file_share=0.2, file_sizes=Sizes(4096)), ThreadPoolExecutor(1) as background:
-        with starved(trial.lab, store, LEAST_SHARE):
+        with starved(trial.lab, store, SHARE):
             for _ in range(10):
                 time.sleep(3)
                 trial.switch()
             time.sleep(3)
+            before = openings()
             running = background.submit(trial.command, "switch", "--to", sick)
-            trial.wait_for_operation(running.done, "open the new epoch")
+            trial.wait_until(lambda: running.done() or openings() > before, RECOVERY_SECONDS, every=0.005)
         trial.fault("kill", store)
         reason = trial.require(running.result(), "done", "aborted").result["reason"]
         trial.premise(
