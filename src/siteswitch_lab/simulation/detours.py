@@ -44,7 +44,7 @@ async def overtake_a_move(world: World, clients: Clients, faults: Faults, operat
     """A move's scribe is struck part way, and a second operator fails over meanwhile."""
     dice, old, new = world.dice("overtake"), operator.writer, operator.standby
     switching = dice.random() < 0.5
-    moments = ["Inherit", "Yield"] if switching else ["Promise", "rows.fence", "rows.advance", "rows.revisions"]
+    moments = ["Inherit", "Yield"] if switching else ["Promise", "rows.fence", "rows.advance", "rows.sizes"]
     faults.ambush(dice.choice(moments))
     first = asyncio.create_task(
         operator.order(operations.Switch(new, 5, 5) if switching else operations.Failover(new), 25)

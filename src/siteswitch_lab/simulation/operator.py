@@ -26,7 +26,7 @@ _PATIENCE_SECONDS = 45.0
 _FAILOVER_MOMENTS = (
     "Seize",
     "Promise",
-    "rows.revisions",
+    "rows.sizes",
     "rows.strand",
     "casebook.record",
     "casebook.findings",
