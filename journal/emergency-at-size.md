@@ -10,7 +10,7 @@ A fifth of the machines were starved. In four places the code took a slow answer
 
 ## What the fixes of 0.7.1 cost at forty cells
 
-Nothing that these counts show. Each is one run of `counts.py 40 CARRY_BYTES 60 10 60`, at `759d12a5` and then at `8c03aebe`. A phase's background calls grow with its length.
+Nothing that these counts show, but the batched renewal gained less than it seemed to (the last row of the changes). Each is one run of `counts.py 40 CARRY_BYTES 60 10 60`, at `759d12a5` and then at `8c03aebe`. A phase's background calls grow with its length.
 
 | | Nothing carried | Carried |
 | --- | --- | --- |
@@ -22,7 +22,7 @@ Nothing that these counts show. Each is one run of `counts.py 40 CARRY_BYTES 60 
 | The rejoin, in seconds | 10.2; 9.9 | 6.4; 6.4 |
 | Its auditors' calls | 136,235; 135,871 | 84,325; 84,664 |
 
-The large benchmark marks no read for the writer, so the leader lease is not on its path. These runs hold no pages, so they say nothing of the batched renewal.
+The large benchmark marks no read for the writer, so the leader lease is not on its path.
 
 ## The changes
 
@@ -37,6 +37,7 @@ The large benchmark marks no read for the writer, so the leader lease is not on 
 | A cell of the old site that came up late was repaired only after all had caught up. | It is taken again meanwhile. | By the third climb's record, up to the last 9 of its 82 s | None |
 | One eviction that took over 0.45 s had its cache node emptied. The fourth climb emptied 39 of 40. | A node that took the last eviction gets three tries. | A pause of the node, or of the evicting process, empties nothing. | When a node falls silent, each process's first eviction there waits 1.35 s for 0.45. |
 | Just after the bare failover 3% of all reads were of lost keys, and each took four queries. | While the old site is fenced, a process [remembers a lost key](../src/siteswitch/guard/read/lately_lost.py) for up to a second, under the cache's ticket. | For one busy key, under a quarter of the queries. We have not measured it under the benchmark's spread of keys. | A loss that ends with no write may be refused for a second longer. |
+| Held pages whose links are in doubt are renewed in a batch for each cell. Among forty cells those batches had one link each. | A process asks each cell at most every 0.16 s, and more often among fewer cells. | For 1,500 such reads at 1,000 a second among forty simulated cells, 1,227 queries for 3,227. | Those reads took 0.094 s for 0.016. The processor time that it saves was not measured. |
 
 ## What failed, and what we left
 
@@ -48,4 +49,4 @@ The large benchmark marks no read for the writer, so the leader lease is not on 
 - **A quicker catching up.** The third climb's old site had its Cassandra machines 80% busy, and its record does not say which store was last. The controller now logs that.
   Each auditor also reads the outage's journal, of which a keeper can keep only about a third split by cell. We compute 10 to 20 s of each keeper's time for that.
 
-The tests are in tests/simulation/test_slow_cells.py and test_lately_lost.py, and tests/stores/test_valkey.py.
+The tests are in tests/simulation/test_slow_cells.py, test_lately_lost.py and test_renewing_links.py, and tests/stores/test_valkey.py.

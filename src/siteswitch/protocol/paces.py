@@ -23,3 +23,9 @@ def read_every_s(cells: int) -> float:
 def ask_all_cells_every_s(cells: int) -> float:
     """Between a repair's looks at the keys that its rows list. Each cell asks every other."""
     return min(max(cells / 20, 0.25), 3)
+
+
+def check_links_every_s(cells: int) -> float:
+    """Between a reading process's queries at one cell about doubted links. Its reads are spread over all cells, so
+    without a pause each would have queries of its own."""
+    return min(cells / 250, 0.25)

@@ -16,6 +16,7 @@ from siteswitch.guard.read.freshness import Freshness, Pointer, Then
 from siteswitch.guard.read.held import Copy
 from siteswitch.guard.read.loading import Loader
 from siteswitch.guard.read.recorded import RecordedLinks
+from siteswitch.protocol import paces
 from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import Batcher
 from siteswitch.site import Site
@@ -42,8 +43,10 @@ class Renewer:
         self._cell, self._freshness, self._loader = site.stores.cells[cell], freshness, loader
         self._asks = Batcher(site.tasks, self._ask, at_once=2, size=_BATCH, sheds=True)
         # Each shard has its own, so that a silent one holds up only the rows that list its keys.
+        apart_s = paces.check_links_every_s(len(site.stores.cells))
         self._links = [
-            Batcher(site.tasks, recorded.are_met, at_once=2, size=_BATCH, sheds=True) for _ in site.stores.rows
+            Batcher(site.tasks, recorded.are_met, at_once=2, size=_BATCH, apart_s=apart_s, sheds=True)
+            for _ in site.stores.cells
         ]
         self._entries = Batcher(site.tasks, self._put_back, at_once=2, size=_BATCH, sheds=True)
         self._second_ends, self._count = 0.0, 0
