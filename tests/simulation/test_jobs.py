@@ -156,25 +156,32 @@ def test_a_website_that_cannot_move_is_back_at_the_old_site(how):
     assert run_script(partial(lose_the_website, how), Layout()).offences == []
 
 
-async def lose_the_controller_as_the_job_stops(world, clients, faults, operator):
+async def lose_the_controller_as_the_job_stops(crashes, away_s, world, clients, faults, operator):
     await (jobs := Jobs(world, stopping_s=0.5)).run_at("east")
-    jobs.crashes_at = "west"
+    jobs.crashes_at = "west" if crashes else None
     order = asyncio.create_task(operator.order(Switch("west"), 100))
     await until(lambda: jobs[0].asked)
     world.kill("west-controller-0")
     await until(lambda: jobs[-1].site == "west")
+    await asyncio.sleep(away_s)
     world.start("west-controller-0")
     await order
     await asyncio.sleep(60)
     history = await world.ask("west-controller-0", world.services["west-controller-0"].history(5), 5)
-    [moved] = [operation for operation in history if isinstance(operation.order, Switch)]
+    [moved] = [one for one in history if isinstance(one.order, Switch) and not one.part_of]
     jobs.crashes_at = None
-    assert moved.outcome != "done", moved.reason
+    assert (moved.outcome, jobs[-1].site) == (("aborted", "east") if crashes else ("done", "west")), moved.reason
+    assert moved.write_pause_seconds == pytest.approx(jobs[-1].start - jobs[0].asked_at, abs=3 if crashes else 0.5)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/restarted-controller-forgot-the-jobs.md")
-def test_no_switch_is_done_to_a_crashing_job_though_its_controller_restarts():
-    assert run_script(lose_the_controller_as_the_job_stops, Layout()).offences == []
+@pytest.mark.parametrize("away_s", [0, 20])
+def test_no_switch_is_done_to_a_crashing_job_though_its_controller_restarts(away_s):
+    assert run_script(partial(lose_the_controller_as_the_job_stops, True, away_s), Layout()).offences == []
+
+
+@pytest.mark.parametrize("away_s", [0, 20])
+def test_a_controller_that_comes_late_reports_the_whole_gap_of_a_healthy_job(away_s):
+    assert run_script(partial(lose_the_controller_as_the_job_stops, False, away_s), Layout()).offences == []
 
 
 async def stop_every_runner(world, clients, faults, operator):

@@ -54,12 +54,15 @@ class Runner:
         self._confirmed: Version = 0
         self._job: Job | None = None
         self._job_tenure: str | None = None
-        self._job_began: Version = 0
-        """The journal's mark for `JOBS` by then."""
+        self._job_mark: Version = 0
+        """The journal's mark for `JOBS` as it began."""
         self._kill_at = self._leased_until = math.inf
         self._lapsed = self._failed = False
         self._told_to_stop: dict[str, float] = {}
         """Until when each controller's order holds."""
+        self._started_at = 0.0
+        self._stopped: tuple[str, float] | None = None
+        """The tenure in which a switch ordered a stop, and when, until a job starts again."""
         self._leaving = False
         self._checking_in: dict[str, asyncio.Task[None]] = {}
 
@@ -102,7 +105,7 @@ class Runner:
     @property
     def _is_outdated(self) -> bool:
         """The harness has deleted rows since the job began, which no part of the application has been told."""
-        return bool(self._job) and self._holder.required.get(JOBS, 0) > self._job_began
+        return bool(self._job) and self._holder.required.get(JOBS, 0) > self._job_mark
 
     def _may_start(self) -> bool:
         """An opening that is not yet safe may still give way to a later epoch of the old site's."""
@@ -137,7 +140,7 @@ class Runner:
         if not (self._may_start() and self._tenure == state.operation):
             return
         self._job, self._job_tenure, self._lapsed = self._launch(), state.operation, False
-        self._job_began = self._holder.required.get(JOBS, 0)
+        self._job_mark, self._started_at, self._stopped = self._holder.required.get(JOBS, 0), clock.now(), None
         self._kill_at = self._leased_until = math.inf
         log.info("%s writes in epoch %d, so the job starts", state.writer, state.epoch)
         self._enforce()
@@ -151,9 +154,13 @@ class Runner:
     async def _check_in(self, controller: str) -> None:
         running = bool(self._job) and (self._stopping or self._kill_at == math.inf)
         call = JobCheckIn(self._name, self._site.name, self._grace_s, running, self._stopping, LEVEL, self._failed)
+        call.running_s = clock.now() - self._started_at if running else None
+        call.stopped_s = clock.now() - self._stopped[1] if self._stopped else None
         told = await self._site.journal.ask(call, _ASK_S, nodes=[controller])
         if controller in told:
             self._told_to_stop[controller] = clock.now() + _CONTROLLER_S if told[controller] else 0
+            if told[controller] and (tenure := self._tenure) is not None and tenure != (self._stopped or [None])[0]:
+                self._stopped = tenure, clock.now()
             self._enforce()
         else:
             await asyncio.sleep(_REST_S / 2)

@@ -4,6 +4,7 @@ A job may be the website itself. So a switch stops none until its scribe has dra
 until the jobs of the site that writes have started.
 """
 
+import asyncio
 import math
 from collections import Counter
 from collections.abc import Iterator
@@ -63,6 +64,13 @@ class Jobs:
     def have_stopped(self, site: str) -> bool:
         return clock.now() >= self._all_heard_at and all(job.stopping and not job.running for job in self.at(site))
 
+    async def stopped_earlier(self, site: str) -> dict[str, float]:
+        """When a switch first stopped each program that has not started since, by its runners' own word."""
+        await asyncio.sleep(self._all_heard_at - clock.now())
+        words = (self._heard[site, job.name] for job in self.at(site))
+        stops = [(at - job.stopped_s, job.program) for at, job in words if job.stopped_s is not None]
+        return {program: at for at, program in sorted(stops, reverse=True)}
+
     @contextmanager
     def stopped(self, site: str) -> Iterator[None]:
         with self._counted(self._stops, site):
@@ -93,6 +101,8 @@ class Jobs:
         def have_started(steady_s: float = _STEADY_S) -> bool:
             for job in (job for job in self.at(site) if job.program in programs and not job.stopping):
                 if job.running:
+                    if job.running_s is not None:
+                        since[job.name] = self._heard[site, job.name][0] - job.running_s
                     began = since.setdefault(job.name, clock.now())
                     if clock.now() - began >= (_STEADY_S if job.failed else steady_s):
                         started.setdefault(job.program, began)
@@ -165,6 +175,10 @@ class JobPause:
 
     async def await_start(self, site: str, timeout_s: float) -> str:
         """Why that site's application is not back in that time, if it is not. The pause is counted until it was."""
+        if self._run.resumed and self._run.operation.has_step(STOP_JOBS):
+            for program, at in (await self._jobs.stopped_earlier(self._old)).items():
+                self._programs |= {program}
+                self._began(at)
         order, programs = self._run.operation.order, self._programs
         if isinstance(order, Switch) and order.accept_untried:
             programs &= self._jobs.programs(site)

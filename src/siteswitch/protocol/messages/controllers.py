@@ -49,6 +49,9 @@ class JobCheckIn(Call[bool]):
     """Its release's. See `protocol/levels.py`."""
     failed: bool = False
     """Its job last ended unasked, and not with code 0."""
+    running_s: float | None = None
+    stopped_s: float | None = None
+    """How long ago its job began, or a switch had it stop its last one. A controller that comes late learns it so."""
 
     @property
     def program(self) -> str:
