@@ -184,6 +184,28 @@ def test_a_controller_that_comes_late_reports_the_whole_gap_of_a_healthy_job(awa
     assert run_script(partial(lose_the_controller_as_the_job_stops, False, away_s), Layout()).offences == []
 
 
+async def lose_a_part_of_the_old_site(part, down_s, world, clients, faults, operator):
+    await (jobs := Jobs(world, stopping_s=0.5)).run_at("east")
+    order = asyncio.create_task(operator.order(Switch("west"), 100))
+    await until(lambda: jobs[0].asked)
+    with contextlib.ExitStack() as outage:
+        if part == "database":
+            outage.enter_context(faults._down(faults._servers("east", "rows")))
+        for name in world.named("east", part):
+            world.kill(name)
+            outage.callback(world.start, name)
+        await asyncio.sleep(down_s)
+    moved = await order
+    assert moved.outcome == ("aborted" if down_s < 60 else "needs_attention"), moved.reason
+    assert min(down_s, 59) <= moved.write_pause_seconds < down_s + 4
+    assert down_s < 60 or "east takes no writes yet" in moved.reason
+
+
+@pytest.mark.parametrize(("part", "down_s"), [("scribe", 25), ("database", 25), ("scribe", 70)])
+def test_the_pause_of_an_aborted_switch_lasts_until_the_old_site_s_jobs_can_write(part, down_s):
+    assert run_script(partial(lose_a_part_of_the_old_site, part, down_s), Layout()).offences == []
+
+
 async def stop_every_runner(world, clients, faults, operator):
     await (jobs := Jobs(world)).run_at("east")
     for site, runner in jobs.runners.items():

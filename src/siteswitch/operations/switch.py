@@ -222,12 +222,16 @@ class _Switching:
         return await self._once_the_jobs_are_back(ending)
 
     async def _once_the_jobs_are_back(self, ending: Ended) -> Ended:
-        """A switch has aborted cleanly only once the old site's application runs again."""
+        """A switch has aborted cleanly only once the old site's application runs again, and can write."""
         if ending.outcome != "aborted" or self._run.jobs_stopped_at is None:
             return ending
-        if failure := await self._jobs.await_start(self._site.peer_name, FIRST_WRITE_S):
-            return Ended("needs_attention", f"{ending.happened} {failure}", "See `status`, and the log of its `run`.")
-        return ending
+        unstarted, unwritten = await asyncio.gather(
+            self._jobs.await_start(self._site.peer_name, FIRST_WRITE_S),
+            trial.after_abort(self._run, self._observer.survey, max(MAX_PAUSE_S - self._used_s, FIRST_WRITE_S)),
+        )
+        if unstarted:
+            return Ended("needs_attention", f"{ending.happened} {unstarted}", "See `status`, and the log of its `run`.")
+        return Ended("needs_attention", f"{ending.happened} {unwritten}", "See `status`.") if unwritten else ending
 
     async def _give_up(self) -> Ended:
         return way_back.stuck(self._run, self._operation.trial_failure or "")

@@ -23,7 +23,7 @@ from siteswitch.protocol import needs, operations, readiness
 from siteswitch.protocol.cases import Problem
 from siteswitch.protocol.journal import State
 from siteswitch.protocol.messages.moves import Inquire
-from siteswitch.protocol.moves import FIRST_WRITE_S, SETTLING_S
+from siteswitch.protocol.moves import FIRST_WRITE_S, JOB_START_S, SETTLING_S
 from siteswitch.protocol.operations import TRY
 from siteswitch.protocol.readiness import Verdict
 from siteswitch.protocol.trust import recorded_through
@@ -104,6 +104,16 @@ async def after_switch(site: Site, survey: Survey, switch: str, patience_s: floa
             await ask()
             problems = await _first_writes(site, survey, switch, SETTLING_S, ask_guards=True)
     return failure(site.journal.state.writer, problems) if problems else ""
+
+
+async def after_abort(run: Run, survey: Survey, patience_s: float) -> str:
+    """Why the old site takes no writes, for a switch that has stopped its jobs. If it took none at first, they were
+    down until it did."""
+    site, began = run.site, clock.now()
+    problems = await _first_writes(site, survey, site.journal.state.operation, patience_s)
+    if problems or clock.now() - began > JOB_START_S:
+        run.count_job_pause()
+    return f"{site.journal.state.writer} takes no writes yet. {readiness.summary(problems)}" if problems else ""
 
 
 async def after_stuck_switch(run: Run, survey: Survey, switch: str) -> Ended | None:
