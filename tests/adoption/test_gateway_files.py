@@ -429,6 +429,28 @@ def test_a_resent_completion_is_answered_by_a_gateway_that_never_had_the_upload(
         app.switch()
 
 
+@pytest.mark.parametrize("is_slow", [False, True])
+async def test_an_upload_that_another_gateway_has_refused_stays_refused(app, media, monkeypatch, is_slow):
+    """A slow refusal comes inside a 200, which boto3 gives as a 500 with the gateway's own code."""
+    config, name = load_config(app.path_of("east")), f"misrouted-{is_slow}"
+    monkeypatch.setattr("siteswitch.frontends.gateway.s3.operations._SILENT_S", 0.0001 if is_slow else 60)
+    upload = await asyncio.to_thread(begin_upload, media, name, [b"misrouted"])
+    async with (
+        process._guarding(config, "east") as (site, _, opened),
+        RawTestServer(Service(Operations(site, opened), Signatures(config)).answer) as wrong,
+    ):
+        await opened.wait_readable(30)
+        keys = gateways.ACCESS_KEY, gateways.secret_key(app.lab)
+        other = Bucket(app.lab, f"http://{wrong.host}:{wrong.port}", "media", keys)
+        with pytest.raises(ClientError, match="NoSuchUpload") as refusal:
+            await asyncio.to_thread(other.complete_multipart_upload, name, **upload)
+    assert refusal.value.response["ResponseMetadata"]["HTTPStatusCode"] == (500 if is_slow else 404)
+    assert await asyncio.to_thread(code_of, media.complete_multipart_upload, name, **upload) == "PreconditionFailed"
+    assert await asyncio.to_thread(code_of, media.read, name) == "NoSuchKey"
+    await asyncio.to_thread(lambda: media.complete_multipart_upload(name, **begin_upload(media, name, [b"again"])))
+    assert await asyncio.to_thread(media.read, name) == b"again"
+
+
 @pytest.mark.parametrize("type_", ["FULL_OBJECT", "COMPOSITE"])
 def test_a_completion_matches_every_checksum_that_it_gives(media, type_):
     def complete(parts, **whole):
