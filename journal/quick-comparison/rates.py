@@ -2,7 +2,9 @@
 
 Usage: python rates.py FOLDER CASE..., on a running lab of `--size ha` with preloaded files. It changes nothing.
 A case joins any of these with `+`: `plain`; `starved`, where one Garage node has 30% of one processor; `far`, which
-adds 0.15 s to each page of the listing, as on the machines of the full size; and `repair`, which feigns one.
+adds 0.15 s to each page of the listing, as on the machines of the full size; and `repair`, which feigns one. These undo one
+change each: `any` asks any node, `narrow` lets the listing fall to three requests, and `single` reads one page of rows
+at a time. It uses no child process, which would escape these. It also runs on releases that have none of the changes.
 """
 
 import asyncio
@@ -13,6 +15,7 @@ import os
 import sys
 import time
 from collections import Counter
+from unittest.mock import patch
 
 import uvloop
 
@@ -28,6 +31,11 @@ from siteswitch_lab.lab import Lab
 
 LAB, MOST_S = Lab(sys.argv[1]), float(os.environ.get("MOST_S", 20))
 send, asked, delay_s = ExactBucket._send, Counter(), 0.0
+UNDONE = {
+    "any": ("siteswitch.stores.quickest.Quickest.turn", lambda *_: contextlib.nullcontext()),
+    "narrow": ("siteswitch.stores.s3.listing._NEEDED_PER_NODE", 0),
+    "single": ("siteswitch.scrub.by_rows._READ_TOGETHER", 1),
+}
 
 
 async def counted(bucket, method, url, *rest, **options):
@@ -49,6 +57,7 @@ async def take(case):
         delay_s, site.repaired_at = 0.15 * ("far" in case), math.inf if "repair" in case else -math.inf
         cell = site.stores.cells[0].at(Priority.RECOVERY)
         job = Job(site, cell, DAMAGE, site.journal.tip.last, acting=False, busy=AFTER_FAILOVER)
+        site.reconnect = None
         asked.clear()
         began, spent = time.monotonic(), time.process_time()
         with contextlib.suppress(TimeoutError):
@@ -68,5 +77,9 @@ ExactBucket._send = counted
 gc.freeze()
 gc.set_threshold(20_000, 20, 50)
 for one in sys.argv[2:]:
-    with starved(LAB, "west-blobs-1", 0.3) if "starved" in one else contextlib.nullcontext():
+    with contextlib.ExitStack() as stack:
+        if "starved" in one:
+            stack.enter_context(starved(LAB, "west-blobs-1", 0.3))
+        for word in UNDONE.keys() & one.split("+"):
+            stack.enter_context(patch(*UNDONE[word]))
         uvloop.run(take(one))
