@@ -2,9 +2,9 @@
 
 Usage: python rates.py FOLDER CASE..., on a running lab of `--size ha` with preloaded files. It changes nothing.
 A case joins any of these with `+`: `plain`; `starved`, where one Garage node has 30% of one processor; `far`, which
-adds 0.15 s to each page of the listing, as on the machines of the full size; and `repair`, which feigns one. These undo one
-change each: `any` asks any node, `narrow` lets the listing fall to three requests, and `single` reads one page of rows
-at a time. It uses no child process, which would escape these. It also runs on releases that have none of the changes.
+adds 0.15 s to each page of the listing, as on the machines of the full size; and `repair`, which feigns one.
+These undo one change each: `any` asks any node, `narrow` lets the listing fall to three requests, and `single`
+reads one page of rows at a time. It uses no child process, which would escape these. It runs on earlier releases too.
 """
 
 import asyncio

@@ -1,14 +1,17 @@
 """A failover's comparison of the stores goes on from where it was, and does not wait for a slow auditor."""
 
 import asyncio
+import math
 
 import pytest
 from test_vanished_bodies import is_verified, lines, many, no_walk, offences, written
 
 from siteswitch.operations import verify
+from siteswitch.operations.scrubbing import Walks
 from siteswitch.payload import Payload
+from siteswitch.protocol.cases import DAMAGE
 from siteswitch.protocol.keys import key_hash
-from siteswitch.protocol.operations import Failover
+from siteswitch.protocol.operations import Failover, Rejoin, Switch
 from siteswitch.scrub import by_rows, scrubber, walk
 from siteswitch.scrub.scrubber import Scrubber
 from siteswitch.stores.base import StoreError
@@ -180,3 +183,50 @@ def test_a_cell_whose_store_is_back_goes_on_before_the_others_have_ended(monkeyp
     monkeypatch.setattr(Scrubber, "read_slowly", no_walk)
     monkeypatch.setattr("siteswitch.operations.scrubbing._RETRY_S", 10)
     assert offences(fail_beside_a_slow_cell, Layout(shards=2, auditors=2)) == []
+
+
+async def compare_beside(world, clients, faults, operator, trouble):
+    """With nothing in its way, it takes 27 s."""
+    faults.loses_data = True
+    objects, west = await written(clients, many("blobs", FILES)), world.storage.sites["west"]
+    with faults.stopped("east"):
+        west.bodies["blobs"].lose(lost := objects[::70])
+        failover = await operator.order(Failover("west"))
+        for name in ("west-auditor-0", "west-controller-0"):
+            world.services[name]._site.repaired_at = math.inf if trouble == "a repair" else -math.inf
+        if trouble == "a record that cannot be saved":
+            await until_asked(FILES // 4)
+            save, west.casebook.save = west.casebook.save, refuse
+            await until_asked(FILES)
+            west.casebook.save = save
+    if trouble == "a rejoin and a switch":
+        assert (await operator.order(Rejoin("east"))).outcome == "done"
+        assert (await operator.order(Switch("east"))).outcome == "done"
+        assert len(asked) < FILES
+    assert await is_verified(world, failover, 30)
+    # Once the other site is back, another auditor's own comparison may come upon a loss first.
+    assert (lines(world, "west", failover.id) | lines(world, "west", DAMAGE)).keys() == {key for key, _ in lost}
+    assert len(asked) == FILES
+
+
+async def refuse(*_):
+    raise StoreError("the database does not answer")
+
+
+@pytest.mark.parametrize("trouble", ["a repair", "a record that cannot be saved", "a rejoin and a switch"])
+def test_it_neither_waits_nor_repeats_itself_for(buckets, trouble):
+    assert offences(compare_beside, Layout(auditors=2), trouble=trouble) == []
+
+
+async def count_unstamped(world, clients, faults, operator):
+    def cells(**counts):
+        cursors = {f"scrub {name.replace('_', ' ')}": str(count) for name, count in counts.items()}
+        return Walks(world.services["west-controller-0"]._site, None, cursors, None).with_unstamped()
+
+    assert cells(size=100, stamp=90, stamping=10) == set()
+    assert cells(size=100, stamp=50, stamping=10, unstamped_in_1=40) == {1}
+    assert cells(size=100, stamp=50, stamping=10, unstamped_in_1=30) == cells() == {0, 1}
+
+
+def test_only_the_cells_with_unstamped_files_are_walked_again():
+    assert offences(count_unstamped, Layout(shards=2)) == []
