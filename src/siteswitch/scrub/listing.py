@@ -43,9 +43,10 @@ _HELD_S = 300.0
 _PER_NODE = 3
 """A hurried listing's requests. A part has three replicas, so two can make up for one that is starved."""
 _PIECES = 4
-_LATE_TIMES, _LEAST_LATE_S = 2.0, 5.0
-"""A part is late once it has taken so many times as long as three quarters of them, and so much longer. Pieces help
-only if the auditor is the slow one. If its replicas are, the pieces hold it up, so they are not asked for early."""
+_LATE_TIMES, _LEAST_LATE_S = 1.25, 5.0
+"""A part is late once it has taken so many times as long as three quarters of them, and so much longer."""
+_SPREAD_LATE_TIMES = 2.0
+"""If it already has a request at each replica. Should they be the slow ones, its pieces would only hold it up."""
 
 
 def sharing(site: Site, cell: Cell, store: BodyStore) -> list[int]:
@@ -65,6 +66,10 @@ def can_follow_rows(site: Site, cell: Cell, store: BodyStore) -> bool:
 
 def _width(cell: Cell, store: BodyStore) -> int:
     return STAMPED_BYTES if has_stamps(cell, store) else NAME_BYTES
+
+
+def _nodes(cell: Cell, store: BodyStore) -> int:
+    return getattr(cell.bodies[store], "nodes", 1)
 
 
 def _listers(site: Site, cell: Cell, store: BodyStore) -> list[int]:
@@ -99,7 +104,7 @@ async def _tally(
     width, shared, bodies = _width(cell, store), len(sharing(site, cell, store)) > 1, cell.bodies[store]
     tally = Tally(low, min(_MOST_TOKENS, _MOST_SHARED_BYTES // width) if shared else _MOST_TOKENS, width)
     listers, began, names = len(_listers(site, cell, store)), clock.now(), 0
-    room = _PER_NODE * getattr(bodies, "nodes", 1) if busy == AFTER_FAILOVER else 0
+    room = _PER_NODE * _nodes(cell, store) if busy == AFTER_FAILOVER else 0
     streams = max(min(max(room, AT_ONCE) // listers, AT_ONCE) // pieces, 1)
     # A cell that lists a shared store for all the others may take their turns too.
     turns = len(sharing(site, cell, store)) // listers
@@ -137,6 +142,8 @@ async def _tally(
 async def _gather(job: Job, calls: list[Listing]) -> list[Part]:
     """Each part whole, or else all of its pieces, whichever comes first. Every cell asks the same auditors for them."""
     site, began, pieces = job.site, clock.now(), min(_PIECES, len(calls) - 1)
+    is_spread = _nodes(job.cell, calls[0].store) >= len(calls)
+    late_times = _SPREAD_LATE_TIMES if is_spread else _LATE_TIMES
     answers, answered, late_at = 0, Signal(), math.inf
 
     async def ask(call: Listing, turn: int) -> Part:
@@ -158,7 +165,7 @@ async def _gather(job: Job, calls: list[Listing]) -> list[Part]:
             whole.cancel()
             pieced.cancel()
         if (answers := answers + 1) == len(calls) - len(calls) // _PIECES:
-            late_at = max(began + _LATE_TIMES * (clock.now() - began), clock.now() + _LEAST_LATE_S)
+            late_at = max(began + late_times * (clock.now() - began), clock.now() + _LEAST_LATE_S)
             answered.notify()
         return parts
 
