@@ -9,10 +9,13 @@ from functools import partial
 
 import pytest
 
+from siteswitch.protocol.keys import key_hash
+from siteswitch.protocol.messages.moves import Yield
 from siteswitch.protocol.messages.recovery import Share
 from siteswitch.protocol.operations import Switch
 from siteswitch.recovery.drain import Drain
 from siteswitch.stores.base import NodeSilent, StoreError
+from siteswitch_lab.simulation.clients import KEYS
 from siteswitch_lab.simulation.layout import ALL, Layout
 from siteswitch_lab.simulation.run import run_script
 
@@ -299,3 +302,35 @@ def test_a_switch_takes_late_writes_from_the_journal_but_not_a_whole_late_stream
     """Nor does it wait for a copy that the stream has overtaken."""
     script = partial(switch_past_late_content, one_in, late_s, copy_s)
     assert run_script(script, Layout(carry_bytes=ALL), 0).offences == []
+
+
+async def lose_a_database_behind_the_fence(with_its_auditor, world, clients, faults, operator):
+    usual, losses = world.network.call, []
+    key = next(key for key in KEYS if key_hash(key) % 2)
+
+    async def lose():
+        if with_its_auditor:
+            world.kill("west-auditor-1", silently=True)
+        with faults.hung(world.storage.sites["west"].servers["rows"][1:2]):
+            await clients.write(clients.new_put(key), "east")
+            await asyncio.sleep(50)
+        if with_its_auditor:
+            world.start("west-auditor-1")
+
+    async def call(node, message, timeout_s):
+        if isinstance(message, Yield) and not losses:
+            losses.append(faults.begin(lose()))
+            await asyncio.sleep(0.3)
+        return await usual(node, message, timeout_s)
+
+    await asyncio.sleep(4)
+    world.network.call = call
+    switch = await operator.order(Switch("west"), 70)
+    assert switch.outcome == "aborted", switch.reason
+    assert switch.write_pause_seconds < 12
+
+
+@pytest.mark.parametrize("with_its_auditor", [False, True])
+def test_no_cell_waits_out_the_allowed_pause_for_a_database_that_has_died(with_its_auditor):
+    layout = Layout(shards=2, auditors=2)
+    assert run_script(partial(lose_a_database_behind_the_fence, with_its_auditor), layout).offences == []

@@ -55,6 +55,8 @@ _PREFETCH_BEHIND = 1_000
 _SILENT_STORE_S = 20.0
 _OUT_OF_SIGHT_S = 3.0
 """After the fence, a store that has failed a look has so long to answer again. Writes are paused meanwhile."""
+_STUCK_S = 1.0
+"""After the fence, a share that has waited so long asks whether its database is still there."""
 _MAY_HAVE_LOST = "and may have lost writes that had been checked"
 _HINDSIGHT_S = 2.0
 """Longer than any outage that a store's watch can miss, and the news of it."""
@@ -263,8 +265,10 @@ class Drain:
             await self._changed.until(lambda: self._applier, math.inf)
         for hedges in applier.hedges.values():
             hedges.is_fenced = final
-        while not await applier.changed.until(lambda: applier.has_reached(version), math.inf):
-            pass
+        while not await applier.changed.until(lambda: applier.has_reached(version), _STUCK_S if final else math.inf):
+            if final and (doubt := await self._ask_the_database(applier)):
+                self.doubt = self.doubt or doubt
+                return
         if final:
             self._reading.cancel()
             if self._ledger.read != version or self._ledger.open or applier.pending:
@@ -298,6 +302,13 @@ class Drain:
         waiting = asyncio.wait([self._looking], timeout=None if is_due else _GLANCE_S)
         look, _ = await asyncio.gather(watch.look_at_rows(self._site, self._cell), waiting)
         return self._restart(applier, look)
+
+    async def _ask_the_database(self, applier: DrainApplier) -> _Doubt | None:
+        """Every cell's writes are paused, and a replica that took over would end the switch too."""
+        try:
+            return self._restart(applier, await watch.look_at_rows(self._site, self._cell))
+        except FAULTS as error:
+            return self._unanswered(error)
 
     def _unanswered(self, error: BaseException) -> _Doubt:
         return _Doubt(str(error) or f"{self._site.name}'s stores did not answer", has_evidence=False)
@@ -350,7 +361,11 @@ class Drain:
         return applier
 
     async def _follow(self) -> None:
-        self._applier = applier = self._applier or await self._begin()
+        try:
+            self._applier = applier = self._applier or await self._begin()
+        except FAULTS as error:
+            self._earlier_doubt = self._earlier_doubt or self._unanswered(error)
+            raise
         least = min(applier.marks.values(), default=self._wanted[0])
         self._ledger = Ledger(max(self._site.journal.tip.start, least), self._share.whole_cell)
         self._changed.notify()
