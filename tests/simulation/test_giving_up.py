@@ -14,6 +14,7 @@ from siteswitch.protocol.operations import Failover, Reconcile, Rejoin, Resolve
 from siteswitch.stores.base import StoreError
 from siteswitch_lab.simulation.clients import FILES
 from siteswitch_lab.simulation.layout import Layout
+from siteswitch_lab.simulation.operator import Command
 from siteswitch_lab.simulation.run import run_script
 from siteswitch_lab.simulation.sequences import Stage
 
@@ -151,6 +152,7 @@ async def give_up_on_a_file_but_not_yet_on_its_page(world, clients, faults, oper
         with faults.stopped("east"):
             await operator.order(Failover("west"))
     # As a `reconcile --give-up-on` leaves it, if it dies between its passes.
+    operator.commands.append(Command("died", Reconcile(give_up_on="east"), world.loop.now, world.loop.now))
     [file] = (finding for finding in west.findings() if finding.key == FILE)
     await west.casebook.record([structs.replace(file, state="given_up")])
 
