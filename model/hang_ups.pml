@@ -1,6 +1,9 @@
 /* A client gives up on a delete, and then puts the key again. A failover may come at any moment, and applies a delete
  * that has a version and no safe refusal. So the delete must never get a version above that put's.
  *
+ * With UNREAD, a proxy hides the hang-up from a guard that has left any write unread. That guard sends what it had heard
+ * before the client can have given up.
+ *
  * Scribes change, and forget their older puts. Other clients put other keys.
  */
 
@@ -27,9 +30,13 @@ active proctype others() {
 active proctype guard() {
     byte heard, seen;
     do
-    :: heard = head /* Any answer of the scribe's. */
+    :: atomic { heard = head; seen = (waits -> heard : seen) } /* Any answer of the scribe's. */
     ::
-#ifdef SEEN_AFTER_THE_LOOK
+#if defined(NO_HISTORY)
+        seen = heard;
+#elif defined(UNREAD)
+        skip;
+#elif defined(SEEN_AFTER_THE_LOOK)
         if :: waits :: else -> break fi;
         heard = head;
         seen = heard;

@@ -3,11 +3,13 @@
 import asyncio
 import select
 import socket
+import time
 
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from siteswitch.guard.http import write_terms
+from siteswitch.runtime import clock
 
 
 async def test_a_client_has_hung_up_once_its_connection_is_closed():
@@ -43,3 +45,18 @@ async def test_a_hang_up_is_seen_before_the_server_has_read_it():
         client = socket.create_connection((server.host, server.port))
         client.sendall(b"DELETE /pages/a HTTP/1.1\r\nHost: a\r\n\r\n")
         assert await seen.get()
+
+
+async def test_a_request_that_has_lain_unread_says_when_it_came():
+    seen = asyncio.Queue()
+
+    async def handle(request):
+        seen.put_nowait(write_terms(request)["unread_since"])
+        return web.Response()
+
+    async with RawTestServer(handle) as server:
+        with socket.create_connection((server.host, server.port)) as client:
+            before = clock.now()
+            client.sendall(b"DELETE /pages/a HTTP/1.1\r\nHost: a\r\n\r\n")
+            time.sleep(1)
+            assert before - 0.05 < await seen.get() < clock.now() - 0.8

@@ -10,7 +10,7 @@ import pytest
 MODELS = Path(__file__).parents[2] / "model"
 SOUND = [("epochs",), ("epochs", "WIPE"), ("epochs", "ALONE"), ("epochs", "SNAPSHOT"), ("leases",), ("takeover",)]
 SOUND += [("carried",), ("carried", "KEYED=0"), ("carried", "UPLOADS", "FAILOVERS=1")]
-SOUND += [("appends",), ("bars",), ("readers",), ("hang_ups",)]
+SOUND += [("appends",), ("bars",), ("readers",), ("hang_ups",), ("hang_ups", "UNREAD")]
 SOUND += [("armed",), ("drain",)]
 SOUND += [("erasing",), ("owed",)]
 SOUND += [("tables",), *(("tables", more, "TROUBLES=1") for more in ("DELETES", "SCHEMA", "INCOMPLETE"))]
@@ -87,6 +87,7 @@ BROKEN = [
     ("armed", "NOTE_READ_BEFORE_THE_CLAIM"),
     ("armed", "DISARM_LOOKS_BEFORE_ITS_NOTE"),
     ("hang_ups", "NO_LOOK"),
+    ("hang_ups", "UNREAD", "NO_HISTORY"),
     ("hang_ups", "SEEN_AFTER_THE_LOOK"),
     ("hang_ups", "SCRIBE_DOES_NOT_COMPARE"),
     ("hang_ups", "FORGOTTEN_PUTS_PASS"),

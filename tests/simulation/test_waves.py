@@ -18,7 +18,9 @@ from siteswitch.protocol.journal import Fate
 from siteswitch.protocol.keys import key_hash
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.scribes import Intend
-from siteswitch.protocol.recent_puts import RecentPuts
+from siteswitch.protocol.recent_puts import Heard, RecentPuts, Unread
+from siteswitch.runtime import clock
+from siteswitch.stores.base import NodeSilent
 
 WEB, BODY = "east-web-0", Payload(b"<p>text</p>")
 
@@ -241,29 +243,112 @@ def test_a_write_whose_client_has_hung_up_replaces_no_later_one(kind, is_watched
     assert offences(partial(outlast_the_client, kind, is_watched), replace(CARRYING, web_processes=2)) == []
 
 
-async def outlast_a_client_behind_a_proxy(world, *cast):
+def as_unread(scene, work):
+    """Call it as the request comes. It is read once the process has heard what it missed."""
+    with mock.patch.object(scene.world.loop, "current", scene.world.process(WEB)):
+        came_at = clock.now()
+
+    async def read(guard):
+        await asyncio.sleep(0.4)
+        return await work(guard, has_hung_up=bool, unread_since=came_at)
+
+    return read
+
+
+async def outlast_a_client_behind_a_proxy(kind, later, world, *cast):
     """Its process is frozen, and the proxy keeps the connection open after the client has gone."""
     await asyncio.sleep(4)
     await ask(scene := Scene(world, *cast), put)
+    await asyncio.sleep(0.5)
     world.loop.pause(world.process(WEB))
-    first = asyncio.create_task(ask(scene, partial(put, has_hung_up=bool)))
+    first = asyncio.create_task(ask(scene, as_unread(scene, WRITES[kind])))
+    beside = asyncio.create_task(ask(scene, as_unread(scene, partial(put, name="quiet"))))
     await asyncio.sleep(1)
-    second = await ask(scene, put, "east-web-1")
+    second = await ask(scene, WRITES[later], "east-web-1")
     world.loop.resume(world.process(WEB))
     await first
+    assert isinstance(await beside, Receipt) and isinstance(second, Receipt)
+    found = await ask(scene, lambda guard: guard.get("page", "a"))
+    return isinstance(found, NotFound) if later == "delete" else getattr(found, "version", 0) == second.version
+
+
+@pytest.mark.parametrize("relays", [0, 1])
+@pytest.mark.parametrize(("kind", "later"), [*((kind, "early put") for kind in WRITES), ("early put", "delete")])
+def test_a_write_whose_hang_up_a_proxy_hides_replaces_no_later_one(kind, later, relays):
+    layout = replace(CARRYING, web_processes=2, relays=relays)
+    assert holds(partial(outlast_a_client_behind_a_proxy, kind, later), layout)
+
+
+@pytest.mark.parametrize(
+    "without",
+    [
+        (RecentPuts, "since", lambda *_: ()),
+        (Heard, "unread", lambda heard, came_at: Unread(came_at, heard._moments[-1][1])),
+    ],
+    ids=["the scribe's comparison", "the history"],
+)
+def test_it_does_without_each_safeguard(monkeypatch, without):
+    monkeypatch.setattr(*without)
+    script = partial(outlast_a_client_behind_a_proxy, "early put", "early put")
+    assert not holds(script, replace(CARRYING, web_processes=2))
+
+
+async def read_the_later_request_first(scene):
+    await ask(scene, put)
+    await asyncio.sleep(0.5)
+    earlier = as_unread(scene, put)
+    await asyncio.sleep(1)
+    later = as_unread(scene, put)
+    await asyncio.sleep(1)
+    second, first = await ask(scene, lambda guard: asyncio.gather(later(guard), earlier(guard)))
+    assert first.version < second.version
+
+
+def test_unread_writes_of_one_key_take_effect_in_the_order_in_which_they_came():
+    assert offences(read_the_later_request_first) == []
+
+
+async def try_an_unread_write_twice(scene):
+    await ask(scene, put)
+    await asyncio.sleep(0.5)
+    work, bodies = as_unread(scene, put), scene.world.services[WEB]._site.stores.cells[0].bodies["content"]
+    await asyncio.sleep(1)
+
+    async def fail_once(*_, **__):
+        bodies.put = real
+        raise NodeSilent
+
+    real, bodies.put = bodies.put, fail_once
+    assert isinstance(await ask(scene, work), Receipt) and bodies.put == real
+
+
+def test_an_unread_write_is_not_refused_for_its_own_earlier_try():
+    assert offences(try_an_unread_write_twice) == []
+
+
+async def wait_for_the_scribe_behind_a_proxy(world, *cast):
+    await asyncio.sleep(4)
+    scene, freed = Scene(world, *cast), asyncio.Event()
+    with scene.ending:
+        at_each_call(scene, lambda label: freed.wait() if label == "Intend" else asyncio.sleep(0))
+        first = asyncio.create_task(ask(scene, partial(put, has_hung_up=bool)))
+        await asyncio.sleep(1)
+        second = await ask(scene, put, "east-web-1")
+        freed.set()
+        await first
     return (await ask(scene, lambda guard: guard.get("page", "a"))).version == second.version
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/proxy-hides-a-hang-up.md")
-def test_a_write_whose_hang_up_a_proxy_hides_replaces_no_later_one():
-    assert holds(outlast_a_client_behind_a_proxy, replace(CARRYING, web_processes=2))
+def test_a_write_that_waits_for_the_scribe_while_a_proxy_hides_its_hang_up_replaces_no_later_one():
+    assert holds(wait_for_the_scribe_behind_a_proxy, replace(CARRYING, web_processes=2))
 
 
 async def lose_the_site_as_an_abandoned_delete_is_numbered(held_at, without, scene):
     """The delete is held until its client has hung up and put the key again. No refusal of it reaches the journal."""
     intend = Admission.intend
     if without == "the look":
-        scene.ending.enter_context(mock.patch.object(Admission, "intend", lambda self, asked, _: intend(self, asked)))
+        scene.ending.enter_context(mock.patch.object(Admission, "intend", lambda self, asked, *_: intend(self, asked)))
     elif without:
         scene.ending.enter_context(mock.patch.object(RecentPuts, "since", return_value=()))
     await ask(scene, put)

@@ -5,31 +5,21 @@ gunicorn runs every request in its queue, even minutes after the client has give
 
 import math
 import socket
-import struct
 import time
 from collections.abc import Mapping
 
 from siteswitch.guard import Unavailable
-from siteswitch.network.hang_ups import has_closed
+from siteswitch.network.hang_ups import has_closed, waited_s
 
 _LONG_WAIT_S, _DRAINED_S = 5.0, 1.0
 _ONE_WINDOW_BYTES = 16 << 10
 """A body of this size arrives whole in a socket that nobody reads."""
-_LAST_DATA_MS = struct.Struct("52xI")
-"""`tcpi_last_data_recv`, in Linux's `struct tcp_info`."""
 
 
 def expect_client(client: socket.socket) -> None:
     """A write that was given up must not replace one that has been acknowledged since."""
     if has_closed(client.fileno()):
         raise Unavailable("The client has hung up.")
-
-
-def waited_s(client: socket.socket) -> float:
-    if client.family == socket.AF_UNIX:
-        return 0
-    [milliseconds] = _LAST_DATA_MS.unpack(client.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_MS.size))
-    return float(milliseconds) / 1000
 
 
 def hides_its_wait(environ: Mapping[str, str]) -> bool:

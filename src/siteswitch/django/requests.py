@@ -16,10 +16,11 @@ from django.conf import settings
 from django.db import InterfaceError, OperationalError, connections, transaction
 from django.http import HttpRequest
 
-from siteswitch.django.clients import expect_client, hides_its_wait, waited_s
+from siteswitch.django.clients import expect_client, hides_its_wait
 from siteswitch.django.outcome import Outcome
 from siteswitch.django.postgresql.holding import HoldingWrapper
 from siteswitch.guard import GuardError, Key, OutcomeUnknown, SyncGuard, Unavailable
+from siteswitch.network.hang_ups import waited_s
 
 _SAFE_METHODS = ("GET", "HEAD", "OPTIONS", "TRACE")
 _OUTAGES = (OperationalError, InterfaceError, redis.ConnectionError, redis.TimeoutError)

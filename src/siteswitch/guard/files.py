@@ -202,10 +202,12 @@ async def erase(
     *,
     first_try: bool = False,
     has_hung_up: Callable[[], bool] | None = None,
+    unread_since: float | None = None,
 ) -> None:
     """A delete that succeeds though the key is absent. It leaves a tombstone all the same, since `NotFound` is only a
     refusal: the other site may have a write that this one has not seen."""
-    delete = partial(guard.delete, *key, idempotency_key=idempotency_key, first_try=first_try, has_hung_up=has_hung_up)
+    delete = partial(guard.delete, *key, idempotency_key=idempotency_key, first_try=first_try)
+    delete = partial(delete, has_hung_up=has_hung_up, unread_since=unread_since)
     try:
         await delete(condition=condition)
     except NotFound:

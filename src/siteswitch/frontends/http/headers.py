@@ -11,8 +11,10 @@ from aiohttp import web
 
 from siteswitch.frontends.http.problems import Problem
 from siteswitch.guard import Condition, arguments, parse_version, show_version
-from siteswitch.network.hang_ups import has_closed
+from siteswitch.network.hang_ups import has_closed, waited_s
 from siteswitch.protocol.keys import MAX_NAME_BYTES
+from siteswitch.protocol.recent_puts import PATIENCE_S
+from siteswitch.runtime import clock
 
 MAX_IDEMPOTENCY_KEY_LENGTH = 1024
 
@@ -25,6 +27,7 @@ class Terms(TypedDict):
     idempotency_key: str | None
     actor: str | None
     has_hung_up: Callable[[], bool]
+    unread_since: float | None
 
 
 def etag(version: int) -> str:
@@ -34,6 +37,14 @@ def etag(version: int) -> str:
 def has_hung_up(request: web.BaseRequest) -> bool:
     transport = request.transport
     return transport is None or transport.is_closing() or has_closed(transport.get_extra_info("socket").fileno())
+
+
+def unread_since(request: web.BaseRequest) -> float | None:
+    """When the request came, if its client may have given up on it before this process read it."""
+    if not (transport := request.transport) or transport.is_closing():
+        return None  # It has hung up.
+    wait_s = waited_s(transport.get_extra_info("socket"))
+    return clock.now() - wait_s if wait_s > PATIENCE_S else None
 
 
 def write_terms(request: web.BaseRequest, actor_header: str = "Siteswitch-Actor") -> Terms:
@@ -47,6 +58,7 @@ def write_terms(request: web.BaseRequest, actor_header: str = "Siteswitch-Actor"
         "idempotency_key": parse_idempotency_key(header("Idempotency-Key")),
         "actor": arguments.actor(header(actor_header)),
         "has_hung_up": partial(has_hung_up, request),
+        "unread_since": unread_since(request),
     }
 
 

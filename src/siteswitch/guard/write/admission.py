@@ -83,24 +83,26 @@ class Admission:
             raise Unavailable("A planned switch is holding back the largest writes until the other site has caught up.")
 
     async def intend(
-        self, intents: list[Intent], has_hung_up: Callable[[int], bool] = lambda _: False
+        self, intents: list[Intent], has_hung_up: Callable[[int], bool] = lambda _: False, seen: Version | None = None
     ) -> Sequence[Numbered | None]:
         """Returns once they are safe. They are all deletes, all bare puts, or all carried, for which `ship` waits.
 
         None for one whose client has hung up, which is asked by its index before each attempt. None too for a delete
-        that a put stands in the way of: see `follows_puts` and `recent_puts`.
+        that a put stands in the way of: see `follows_puts` and `recent_puts`. With `seen`, None for any whose key
+        may have been written since.
         """
         left, outruns = list(range(len(intents))), 0
 
         def call(wanted: list[Intent], attempt: str = "") -> Intend:
-            seen = self._newest_put  # Before the look, or a put that follows the hang-up could be among those seen.
+            newest = self._newest_put  # Before the look, or a put that follows the hang-up could be among those seen.
             if any(map(has_hung_up, left)):
                 raise _HungUp
-            return Intend(wanted, attempt, seen if wanted[0].deleted else None)
+            return Intend(wanted, attempt, newest if seen is None and wanted[0].deleted else seen)
 
         while left:
             try:
-                admit = self._admit if intents[0].deleted else self._admit_puts
+                # A relay merges its guards' calls, and would leave `seen` out.
+                admit = self._admit if intents[0].deleted or seen is not None else self._admit_puts
                 numbered = dict(zip(left, _numbered(await admit([intents[n] for n in left], call)), strict=True))
                 return [numbered.get(n) for n in range(len(intents))]
             except _HungUp:
@@ -109,7 +111,7 @@ class Admission:
                 outruns += contended.is_outrun
                 if not contended.is_outrun:
                     left = [n for n in left if not (intents[n].key in contended.keys and follows_puts(intents[n]))]
-                elif outruns > _MOST_OUTRUNS:
+                elif outruns > _MOST_OUTRUNS or seen is not None:
                     left = [n for n in left if intents[n].key not in contended.keys]
         return [None] * len(intents)
 

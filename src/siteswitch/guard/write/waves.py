@@ -27,7 +27,8 @@ from siteswitch.payload import Payload
 from siteswitch.protocol.journal import STORES, Carriage, Fate, Intent
 from siteswitch.protocol.keys import Head, Verdict, Write
 from siteswitch.protocol.messages.parcels import Ship, bytes_in
-from siteswitch.protocol.versions import epoch_of
+from siteswitch.protocol.recent_puts import Unread
+from siteswitch.protocol.versions import Version, epoch_of
 from siteswitch.protocol.writing import Step, Try
 from siteswitch.runtime import clock
 from siteswitch.runtime.batcher import Batching, Limits
@@ -51,6 +52,7 @@ _STAGE_SECONDS = Histogram(
     buckets=(0.002, 0.005, 0.01, 0.02, 0.035, 0.05, 0.075, 0.1, 0.125, 0.15, 0.2, 0.3, 0.5, 1, 5),
 )
 _STAGES = {stage: _STAGE_SECONDS.labels(stage) for stage in ("intent", *STORES, "standby", "outcome", "readers")}
+_OUTDATED = "The request waited here for so long that a later write of its key may have come first. Send it again."
 
 
 def time_stage(stage: str, since: float) -> float:
@@ -68,6 +70,7 @@ class Job(Try):
     booked: dict[str, Booking]
     """By store."""
     has_hung_up: Callable[[], bool] | None
+    unread: Unread | None
     ended: asyncio.Future[None]
     since: float
     parcel: Ship
@@ -134,8 +137,9 @@ class Waves:
         self._admission, self._packer, self._checks, self._evict = admission, packer, checks, evict
         self._pins = Pins(site, checks)
         # Apart, since a delete that may have reached the journal must not be sent again, and a put may.
-        self._bare, self._carried, self._deletes = (
-            self._stage(Step.INTEND, self._intend, self._numbered, at_once=500, apart_s=WAVE_S) for _ in range(3)
+        self._fresh, self._unread = (
+            [self._stage(Step.INTEND, intend, self._numbered, at_once=500, apart_s=WAVE_S) for _ in range(3)]
+            for intend in (self._intend, self._intend_unread)
         )
         self._parcels = self._stage(
             Step.SHIP, self._ship, self._shipped, at_once=500, weigh=lambda job: bytes_in(job.parcel.parcels)
@@ -164,7 +168,8 @@ class Waves:
 
     def begin(self, job: Job) -> None:
         job.ended, job.since = asyncio.get_running_loop().create_future(), clock.now()
-        (self._deletes if job.intent.deleted else self._carried if job.intent.carriage else self._bare).add(job)
+        bare, carried, deletes = self._unread if job.unread else self._fresh
+        (deletes if job.intent.deleted else carried if job.intent.carriage else bare).add(job)
 
     def give_up(self, job: Job) -> None:
         if job.give_up():
@@ -244,16 +249,25 @@ class Waves:
         if is_through and not wave:
             self._go_on([job])
 
-    async def _intend(self, jobs: list[Job]) -> Sequence[Numbered | None]:
-        return await self._admission.intend([job.intent for job in jobs], lambda index: _has_hung_up(jobs[index]))
+    async def _intend(self, jobs: list[Job], seen: Version | None = None) -> Sequence[Numbered | None]:
+        return await self._admission.intend([job.intent for job in jobs], lambda n: _has_hung_up(jobs[n]), seen)
+
+    async def _intend_unread(self, jobs: list[Job]) -> Sequence[Numbered | None]:
+        """In the order in which they came, since one may have been sent in place of another."""
+        waits = {job: job.unread for job in jobs if job.unread}
+        ordered = sorted(waits, key=lambda job: waits[job].came_at)
+        numbered = dict(zip(ordered, await self._intend(ordered, min(one.seen for one in waits.values())), strict=True))
+        return [numbered[job] for job in jobs]
 
     def _numbered(self, job: Job, numbered: Numbered | None) -> None:
         if has_hung_up := _has_hung_up(job):
             job.error = Unavailable("The client has hung up.")
         if not numbered:
-            job.error = job.error or Again("a put of the key is in its way")
+            job.error = job.error or (Unavailable(_OUTDATED) if job.unread else Again("a put of the key is in its way"))
             job.failed(surely=True)
             return
+        if job.unread:
+            job.unread.seen = numbered.version  # Or this try would stand in the way of its next.
         if has_hung_up:
             job.give_up()
         job.numbered(*numbered)

@@ -29,6 +29,7 @@ from siteswitch.payload import Payload
 from siteswitch.protocol.journal import UNCONFIRMED, Carriage, Fate, Intent
 from siteswitch.protocol.keys import SLOWEST_BYTES_PER_S, Condition, Key, Result, Write
 from siteswitch.protocol.messages.transfers import Copied
+from siteswitch.protocol.recent_puts import Unread
 from siteswitch.protocol.versions import Version
 from siteswitch.protocol.writing import Safety, Step, Wait, waits_for
 from siteswitch.runtime import clock
@@ -74,8 +75,8 @@ class _Course:
     shortfalls = 0
     """So many tries have not got its data to another place."""
 
-    def __init__(self, has_hung_up: Callable[[], bool] | None, ahead: Upload | None) -> None:
-        self.has_hung_up, self.ahead = has_hung_up, ahead
+    def __init__(self, has_hung_up: Callable[[], bool] | None, unread: Unread | None, ahead: Upload | None) -> None:
+        self.has_hung_up, self.unread, self.ahead = has_hung_up, unread, ahead
 
     @property
     def may_take_effect(self) -> bool:
@@ -110,12 +111,13 @@ class Writer:
         *,
         carry: bool = False,
         has_hung_up: Callable[[], bool] | None = None,
+        unread_since: float | None = None,
         ahead: Upload | None = None,
     ) -> Receipt:
         """The revision's version is filled in here, and so are its links if their keys are given."""
         if self._in_flight >= _MAX_IN_FLIGHT:
             raise Unavailable(f"This process is overloaded: it has {_MAX_IN_FLIGHT} writes in hand.")
-        course = _Course(has_hung_up, ahead)
+        course = _Course(has_hung_up, None if unread_since is None else self.lease.history.unread(unread_since), ahead)
         deadline_s = DEADLINE_S + (2 * body.size / SLOWEST_BYTES_PER_S if body else 0)
         self._in_flight += 1
         try:
@@ -204,7 +206,7 @@ class Writer:
             made.upload = upload
             if course.not_before:
                 made.intent = replace(made.intent, at=course.not_before)
-            made.cell, made.body, made.has_hung_up = cell, body, course.has_hung_up
+            made.cell, made.body, made.has_hung_up, made.unread = cell, body, course.has_hung_up, course.unread
             await self.admission.pass_hold(made.intent)
             # A held put takes no place in a limiter. No store would answer it, so none would be admitted in its stead.
             made.booked = booked = booked or _book(cell, sent)

@@ -7,6 +7,7 @@ from urllib.parse import parse_qsl, unquote
 from aiohttp import web
 
 from siteswitch.frontends.gateway.s3.documents import Error
+from siteswitch.frontends.http.headers import unread_since
 from siteswitch.protocol.keys import Key
 
 _CONTROL = re.compile(r"[\x00-\x08\x0a-\x1f\x7f\ud800-\udfff]")
@@ -22,6 +23,7 @@ class Call:
     """Its headers, by their names in lower case."""
     headers: dict[str, str]
     """With those that a presigned URL carries in its query."""
+    unread_since: float | None = None
 
     @classmethod
     def of(cls, request: web.BaseRequest) -> "Call":
@@ -39,7 +41,9 @@ class Call:
         overrides = [(name, value) for name, value in pairs if name.startswith("response-")]
         if any(_CONTROL.search(value) or not _TOKEN.fullmatch(name) for name, value in [*headers.items(), *overrides]):
             raise Error(400, "InvalidArgument", "A header must be UTF-8, with no control character.")
-        return cls(request, path, query, sent, headers)
+        return cls(
+            request, path, query, sent, headers, None if request.method in ("GET", "HEAD") else unread_since(request)
+        )
 
     @property
     def key(self) -> Key:

@@ -214,6 +214,7 @@ class Operations:
             first_try=first_try,
             dated=True,
             has_hung_up=partial(has_hung_up, call.request),
+            unread_since=call.unread_since,
             arrival=arrival,
         )
         return receipt.version
@@ -257,6 +258,7 @@ class Operations:
             tries.idempotency_key(call),
             first_try=tries.is_first(call),
             has_hung_up=partial(has_hung_up, call.request),
+            unread_since=call.unread_since,
         )
 
     async def delete_many(self, call: Call, body: Intake) -> web.StreamResponse:
