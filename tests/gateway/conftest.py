@@ -6,6 +6,7 @@ import shutil
 import socket
 import subprocess
 
+import asyncpg
 import psycopg
 import pytest
 import trustme
@@ -53,6 +54,13 @@ class Server:
         self.cert_file.chmod(0o600)
         self.name = f"postgresql://admin@127.0.0.1:{self.port}/postgres"
         self.url = f"{self.name}?sslmode=verify-full&sslrootcert={self.ca_file}"
+
+    async def value(self, sql, *arguments):
+        connection = await asyncpg.connect(self.url)
+        try:
+            return await connection.fetchval(sql, *arguments)
+        finally:
+            await connection.close()
 
 
 @pytest.fixture(scope="module")

@@ -226,7 +226,6 @@ async def test_neither_a_cancel_nor_a_hang_up_stops_a_commit(server_lab, gateway
     await admin.close()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A gateway passes on the cancel of a session of another.")
 async def test_a_cancel_through_another_gateway_stops_no_commit(server_lab, gateway, open_gateway):
     admin = await asyncpg.connect(server_lab.url)
     await admin.execute("CREATE TABLE slower (n int UNIQUE INITIALLY DEFERRED); GRANT ALL ON slower TO raw")
@@ -240,6 +239,19 @@ async def test_a_cancel_through_another_gateway_stops_no_commit(server_lab, gate
         await cancelling.until(b"")
         await admin.close()
         assert errors(await raw.until()) == []
+
+
+async def test_a_cancel_through_another_gateway_stops_a_statement_that_follows_a_commit(
+    server_lab, gateway, open_gateway
+):
+    async with connect(gateway.port) as raw, connect(open_gateway().port, log_in=False) as cancelling:
+        await raw.ask(b"BEGIN; CREATE TEMP TABLE mine (n int); COMMIT AND CHAIN; INSERT INTO mine VALUES (1)")
+        raw.send(wire.query(b"SELECT pg_sleep(600)"))
+        while not await server_lab.value("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'"):
+            await asyncio.sleep(0.01)
+        [connection] = gateway.listener.connections
+        cancelling.send(struct.pack("!ihh", 16, 1234, 5678), connection.session.cancel_key)
+        assert errors(await raw.until()) == ["ERROR 57014"]
 
 
 async def test_a_slow_client_or_server_ties_up_little_memory(gateway):

@@ -10,9 +10,10 @@ from siteswitch.frontends.gateway import database
 from siteswitch.frontends.gateway.connection import End
 from siteswitch.frontends.gateway.listener import Listener
 from siteswitch.frontends.gateway.sql.channel import outside
-from siteswitch.frontends.gateway.sql.transaction import Transaction
+from siteswitch.frontends.gateway.sql.transaction import IS_COMMITTING, Transaction
 from siteswitch.guard import Guard, GuardError, Unavailable
 from siteswitch.guard.counting import counted
+from siteswitch.stores.base import StoreError
 from siteswitch.stores.postgres.database import Database
 
 log = logging.getLogger(__name__)
@@ -47,19 +48,23 @@ class Guarded:
 
     async def cancel(self, packet: bytes) -> None:
         """A client may wait for the server to hang up, so that the cancel cannot hit its next statement."""
-        listener, closed = self._listener, asyncio.Event()
-        if listener.workers and not listener.named_by(packet):
-            with suppress(OSError):
-                await asyncio.wait_for(listener.workers.ask_to_cancel(packet), 2 * _CANCELLING_S)
-            return
-        with suppress(OSError):
+        closed = asyncio.Event()
+        with suppress(OSError, StoreError):
             transport = await database.connect(self._url, lambda: End(lambda _: None, closed.set, lambda: None))
             try:
-                if not ((named := listener.named_by(packet)) and named.session.channel.committing):
+                if not await self._names_a_commit(packet):
                     transport.write(packet)
                     await asyncio.wait_for(closed.wait(), _CANCELLING_S)
             finally:
                 transport.abort()
+
+    async def _names_a_commit(self, cancel: bytes) -> bool:
+        """The session may be another worker's, or another gateway's behind the same address."""
+        if named := self._listener.named_by(cancel):
+            return named.session.channel.committing
+        # A cancel needs no login, so those that name no session here take one of the guard's connections in all.
+        async with asyncio.timeout(_CANCELLING_S), self._listener.asking_of_commits:
+            return bool(await self._primary.value(IS_COMMITTING, int.from_bytes(cancel[8:12], signed=True)))
 
     def _is_at_the_primary(self) -> bool:
         """A deposed primary still answers, and its successor may have the same address."""

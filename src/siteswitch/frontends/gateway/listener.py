@@ -45,14 +45,12 @@ class Listener:
         self.tls, self._listening, self._host = tls, listening, partial(host, self)
         self.connections: dict[Connection, float] = {}
         """Each with when it was made."""
+        self.asking_of_commits = asyncio.Lock()
         self._logins = Logins()
         self._tasks = Tasks()
         self._accepting = self._tasks.spawn(self._accept())
         if workers:
-            workers.receive(
-                lambda link: self._tasks.spawn(self._welcome(link)),
-                lambda packet, link: self._tasks.spawn(self._cancel_for_another(packet, link)),
-            )
+            workers.receive(lambda link: self._tasks.spawn(self._welcome(link)))
         self._tasks.spawn(repeat("leaving a deposed primary", self._leave_deposed, _LOOK_S))
 
     async def _leave_deposed(self) -> None:
@@ -71,11 +69,6 @@ class Listener:
 
     def named_by(self, cancel: bytes) -> Connection | None:
         return next((one for one in self.connections if one.session.cancel_key == cancel[8:]), None)
-
-    async def _cancel_for_another(self, packet: bytes, waiting: socket.socket) -> None:
-        with waiting:
-            if connection := self.named_by(packet):
-                await connection.host.cancel(packet)
 
     async def close(self) -> None:
         """Statements get a moment to end, and commits as long as the guard would give them."""

@@ -22,10 +22,7 @@ _METRICS_S = 1.0
 
 
 class Workers:
-    """As one of them sees them.
-
-    A message has a socket: a client's, one for the metrics, or one to close when its cancel has been sent.
-    """
+    """As one of them sees them. A message has a socket: a client's, or one for the metrics."""
 
     def __init__(self, count: int) -> None:
         self.number = 0
@@ -83,9 +80,7 @@ class Workers:
         for lifeline in self._lifelines:
             loop.add_reader(lifeline, note_end, lifeline)
 
-    def receive(
-        self, welcome: Callable[[socket.socket], object], cancel: Callable[[bytes, socket.socket], object]
-    ) -> None:
+    def receive(self, welcome: Callable[[socket.socket], object]) -> None:
         inbox = self._inboxes[self.number][0]
 
         def take() -> None:
@@ -94,11 +89,9 @@ class Workers:
                 (link := socket.socket(fileno=descriptor)).setblocking(False)
                 if message == _CLIENT:
                     welcome(link)
-                elif message == _METRICS:
+                else:
                     with link, suppress(OSError):
                         link.send(generate_latest())
-                else:
-                    cancel(message, link)
 
         asyncio.get_running_loop().add_reader(inbox, take)
 
@@ -111,16 +104,6 @@ class Workers:
         if dealt := number != self.number and self._send(number, _CLIENT, link):
             link.close()
         return dealt
-
-    async def ask_to_cancel(self, packet: bytes) -> None:
-        """Only a session's own worker knows whether it is committing. Returns once each has dealt with the request."""
-        ours, theirs = socket.socketpair()
-        with ours:
-            with theirs:
-                for number in self._others_numbers():
-                    self._send(number, packet[:_MESSAGE_BYTES], theirs)
-            ours.setblocking(False)
-            await asyncio.get_running_loop().sock_recv(ours, 1)
 
     async def metrics(self) -> dict[int, bytes]:
         """Each one's own page, by its number. One that is too far behind to answer is left out."""

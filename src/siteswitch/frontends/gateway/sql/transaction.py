@@ -23,6 +23,10 @@ _CLOSE = (wire.close_portal(_OWN), wire.close_statement(_OWN))
 _DECODERS: dict[int, Callable[[bytes], object]] = {16: b"\1".__eq__, 17: bytes, 25: bytes.decode}
 """For boolean, bytea and text."""
 _IMPLICIT_BLOCKS_FROM = 18
+_MARK_AS_COMMITTING = "SELECT FROM pg_catalog.pg_try_advisory_xact_lock_shared(21335, -50)"
+IS_COMMITTING = """SELECT EXISTS (SELECT FROM pg_catalog.pg_locks
+    WHERE (pid, locktype, classid, objid, objsubid) = ($1, 'advisory', 21335, (-50)::oid, 2))"""
+"""How any other gateway or worker can tell, given the backend's process id."""
 SYNC = wire.message(wire.SYNC)
 
 
@@ -91,6 +95,7 @@ class Transaction(Driver):
         """Ready it for the guard's statements."""
         if not (self._backend.in_block or self.hides_block):
             await self.fetch("BEGIN")
+        await self.fetch(_MARK_AS_COMMITTING)
         if self._backend.dialect.encoding != b"UTF8" or self.commit_with[0][0] == wire.EXECUTE:
             # The server tells of a new encoding only at a Sync, and none need come before an Execute.
             await self.fetch("SET LOCAL client_encoding = 'UTF8'")
