@@ -1,12 +1,23 @@
-"""What gunicorn's socket tells of a request's client.
+"""What a WSGI server tells of a request's client.
 
-gunicorn runs every request in its queue, even minutes after the client has given up on it.
+A server runs every request in its queue, even minutes after the client has given up on it.
 """
 
 import math
+import os
+import shutil
 import socket
+import stat
+import tempfile
 import time
-from collections.abc import Mapping
+import weakref
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+from functools import partial
+from typing import Any, BinaryIO, cast
+
+from django.conf import settings
+from django.http import HttpRequest
 
 from siteswitch.guard import Unavailable
 from siteswitch.network.hang_ups import has_closed, waited_s
@@ -16,10 +27,36 @@ _ONE_WINDOW_BYTES = 16 << 10
 """A body of this size arrives whole in a socket that nobody reads."""
 
 
-def expect_client(client: socket.socket) -> None:
+def hang_up_of(environ: Mapping[str, Any]) -> Callable[[], bool] | None:
+    """WSGI has no word for it. gunicorn and waitress have their own, and uWSGI's input is the socket itself."""
+    if client := environ.get("gunicorn.socket"):
+        return lambda: has_closed(client.fileno())
+    with suppress(KeyError, AttributeError, OSError):
+        if stat.S_ISSOCK(os.fstat(descriptor := environ["wsgi.input"].fileno()).st_mode):
+            return partial(has_closed, descriptor)
+    return environ.get("waitress.client_disconnected")
+
+
+def expect_client(has_hung_up: Callable[[], bool]) -> None:
     """A write that was given up must not replace one that has been acknowledged since."""
-    if has_closed(client.fileno()):
+    if has_hung_up():
         raise Unavailable("The client has hung up.")
+
+
+def take_in_the_rest(request: HttpRequest) -> None:
+    """A hang-up comes behind the body, so it stays with the client for as long as a large one is unread.
+
+    The view can still read what it had left.
+    """
+    rest = tempfile.SpooledTemporaryFile(settings.FILE_UPLOAD_MAX_MEMORY_SIZE, dir=settings.FILE_UPLOAD_TEMP_DIR)  # noqa: SIM115
+    try:
+        shutil.copyfileobj(request._stream, rest)
+    except OSError as error:
+        rest.close()
+        raise Unavailable("The rest of the request could not be read.") from error
+    rest.seek(0)
+    request._stream = cast(BinaryIO, rest)
+    weakref.finalize(request, rest.close)
 
 
 def hides_its_wait(environ: Mapping[str, str]) -> bool:
@@ -45,7 +82,7 @@ class Backlog:
         if wait_s < _DRAINED_S:
             self._long_since = math.inf
         try:
-            expect_client(client)
+            expect_client(partial(has_closed, client.fileno()))
         except Unavailable:
             if self._sheds and wait_s > _LONG_WAIT_S:
                 self._long_since = min(self._long_since, now)

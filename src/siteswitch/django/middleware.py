@@ -18,7 +18,7 @@ from prometheus_client import CONTENT_TYPE_LATEST, REGISTRY, CollectorRegistry, 
 from prometheus_client.multiprocess import MultiProcessCollector
 
 from siteswitch.django import asgi, hooks, way_in
-from siteswitch.django.clients import Backlog
+from siteswitch.django.clients import Backlog, expect_client
 from siteswitch.django.outcome import Outcome
 from siteswitch.django.requests import RequestTransaction
 from siteswitch.django.scope import Scope, current, guard, serving, within
@@ -62,6 +62,8 @@ class GuardMiddleware:
                 return HttpResponse(" ".join(problems), "text/plain; charset=utf-8", 503 if problems else 200)
             if whole.client:
                 self._backlog.admit(whole.client)
+            elif whole.has_hung_up:
+                expect_client(whole.has_hung_up)
             if not whole.is_safe:
                 guard().expect_write()
                 _await_writable(True, _NEWS_S)  # The scribe may have taken over before this process has heard.

@@ -16,7 +16,7 @@ from django.conf import settings
 from django.db import InterfaceError, OperationalError, connections, transaction
 from django.http import HttpRequest
 
-from siteswitch.django.clients import expect_client, hides_its_wait
+from siteswitch.django.clients import expect_client, hang_up_of, hides_its_wait, take_in_the_rest
 from siteswitch.django.outcome import Outcome
 from siteswitch.django.postgresql.holding import HoldingWrapper
 from siteswitch.guard import GuardError, Key, OutcomeUnknown, SyncGuard, Unavailable
@@ -32,6 +32,8 @@ class RequestTransaction:
     def __init__(self, request: HttpRequest, outcome: Outcome, guard: SyncGuard) -> None:
         self._guard = guard
         self.client = request.META.get("gunicorn.socket")
+        self.has_hung_up = hang_up_of(request.META)
+        self._unread = [request] if self.has_hung_up and hides_its_wait(request.META) else []
         self._grace_ends = 0.0
         """The wait in the queue counts too, so a request whose age is not known has no grace."""
         if self.client and not hides_its_wait(request.META):
@@ -68,8 +70,10 @@ class RequestTransaction:
 
     def expect_awaited(self) -> None:
         """Before a write, which may have waited long for a lock. A request that has taken effect is never cut short."""
-        if self.client and self.is_open and not self.outcome.took_effect and time.monotonic() > self._grace_ends:
-            expect_client(self.client)
+        if self.has_hung_up and self.is_open and not self.outcome.took_effect and time.monotonic() > self._grace_ends:
+            while self._unread:
+                take_in_the_rest(self._unread.pop())
+            expect_client(self.has_hung_up)
 
     def run_view(self, view: Callable[[], Any], exempt: set[str]) -> Any:
         imposed = getattr(settings, "SITESWITCH_ATOMIC_REQUESTS", True)
