@@ -111,7 +111,7 @@ passing runs of plain messages as one slice; keeping the guard's statements prep
 ## More cores, and rows in one piece
 
 **`--workers`.** The first process accepts every client and deals them out in turn, over Unix sockets. We did not use `SO_REUSEPORT`, since its hash shares a pool's few connections unevenly, and it lets a second gateway take the port unnoticed.
-A cancel arrives on a connection of its own, and so as a rule at another worker. Only the session's worker knows whether it is committing, so the request is passed to all, and the client's connection stays open until they have dealt with it.
+A cancel arrives on a connection of its own, and so as a rule at another worker. That worker [asks the database](bugs/cancel-through-another-gateway.md) whether the session is committing.
 The first also serves S3, whose uploads in parts must all reach one process. Four workers served [24,000 reads a second](real-applications.md#reads).
 
 **One process.** In front of a plain server, with a stand-in for the guard, 8 clients of pgbench got 9,100 prepared, 9,300 simple and 9,700 extended reads a second, at 85 to 93 us of CPU each. That was one run of 3 s each, at a load of 54 on 32 cores. The target is 10,000 with the real guard.

@@ -16,4 +16,4 @@ Our first fix let a write go on if it got its version within 0.25 s, for a tab t
 
 **Test.** `test_a_write_whose_client_has_hung_up_replaces_no_later_one` in `tests/simulation/test_waves.py`, and `tests/guard/test_hang_ups.py`.
 
-**Still open.** A proxy may hide the hang-up. [Copies](abandoned-upload-replaced-a-later-write.md) and [deletes in a failover](failover-applied-an-abandoned-delete.md) were mended later.
+**Still open.** A proxy may [hide the hang-up](proxy-hides-a-hang-up.md). [Copies](abandoned-upload-replaced-a-later-write.md) and [deletes in a failover](failover-applied-an-abandoned-delete.md) were mended later.

@@ -225,18 +225,23 @@ async def test_a_delete_that_was_given_up_in_gunicorn_s_queue_is_not_run(django_
     assert (await browser.send("east", "/wiki/Kept/delete", {}))[0] == 302
 
 
-@pytest.mark.parametrize("body_bytes", [0, 300_000])
-def test_a_delete_that_was_given_up_in_another_server_s_queue_spares_a_later_write(django_site, body_bytes):
+HIDDEN = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="The server tells nothing of its client.")
+
+
+@pytest.mark.parametrize(("body_bytes", "hides"), [(0, False), (300_000, False), pytest.param(0, True, marks=HIDDEN)])
+def test_a_delete_that_was_given_up_in_another_server_s_queue_spares_a_later_write(django_site, body_bytes, hides):
     """The view never reads the body. One of that size does not fit in the server's socket, so it hides the hang-up."""
     code = rf"""
-import socket
+import io, socket
 from wsgiref.simple_server import make_server
 from config.wsgi import application
 
 request = b"POST /wiki/Queued/delete HTTP/1.0\r\nHost: 127.0.0.1\r\nCookie: csrftoken={TOKEN}\r\n"
 request += b"X-CSRFToken: {TOKEN}\r\nContent-Length: {body_bytes}\r\n\r\n" + bytes({body_bytes})
+def site(environ, respond):
+    return application(environ | {{"wsgi.input": io.BytesIO()}} if {hides} else environ, respond)
 def is_spared(gives_up):
-    with make_server("127.0.0.1", 0, application) as server, socket.create_connection(server.server_address) as client:
+    with make_server("127.0.0.1", 0, site) as server, socket.create_connection(server.server_address) as client:
         client.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 20)
         client.sendall(request)
         gives_up and client.close()
@@ -245,7 +250,9 @@ def is_spared(gives_up):
     return bool((left := Page.objects.filter(title="Queued")) and left.delete())
 print(all(is_spared(True) for _ in range(10)), all(is_spared(False) for _ in range(10)))"""
     # A busy site may refuse a delete, so each is tried ten times.
-    assert django_site.shell("east", code).splitlines()[0] == "True False"
+    if (spared := django_site.shell("east", code).splitlines()[0]) == "False False":
+        pytest.fail("The page is gone, though it was saved after the delete's client had hung up.")
+    assert spared == "True False"
 
 
 async def test_commands_and_the_admin_write_through_the_guard_and_old_code_cannot(app, django_site, plain):
