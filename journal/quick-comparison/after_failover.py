@@ -9,6 +9,7 @@ import asyncio
 import contextlib
 import json
 import random
+import re
 import sys
 import threading
 import time
@@ -80,7 +81,7 @@ with contextlib.ExitStack() as stack:
     show_reads("before", began - 10, began - 1)
     show_reads("beside the comparison", moved, time.monotonic())
     rejoining.join()
-for log in sorted(Path(lab.folder.logs).glob("west-auditor*")):
+for log in sorted(Path(lab.folder.logs).glob("west-[ac][uo]*")):
     for line in map(json.loads, filter(lambda line: line.startswith("{"), log.read_text().splitlines())):
-        if line["time"] > began_at and "a second" in line["message"]:
+        if line["time"] > began_at and re.search("a second|its walk", line["message"]):
             print(line["message"][:400])

@@ -12,6 +12,7 @@ from siteswitch.payload import Payload
 from siteswitch.protocol.cases import DAMAGE
 from siteswitch.protocol.keys import key_hash
 from siteswitch.protocol.operations import Failover, Rejoin, Switch
+from siteswitch.runtime import clock
 from siteswitch.scrub import by_rows, scrubber, walk
 from siteswitch.scrub.scrubber import Scrubber
 from siteswitch.stores.base import StoreError
@@ -230,3 +231,33 @@ async def count_unstamped(world, clients, faults, operator):
 
 def test_only_the_cells_with_unstamped_files_are_walked_again():
     assert offences(count_unstamped, Layout(shards=2)) == []
+
+
+async def starve_an_auditor(world, clients, faults, operator):
+    """Its machine has half of its time stolen, which is too little for it to give up its duties."""
+    faults.loses_data = True
+    clock.machine_ticks = lambda: (
+        round(50 * world.loop.now) * (world.loop.current.name == "west-auditor-0"),
+        round(100 * world.loop.now),
+    )
+    objects, west, readers = await written(clients, many("blobs", FILES)), world.storage.sites["west"], []
+    await asyncio.sleep(31)
+
+    async def note(label):
+        if label == "rows.outlines":
+            readers.append(world.loop.current.name)
+
+    with faults.stopped("east"):
+        west.bodies["blobs"].lose(lost := objects[::70])
+        failover = await operator.order(Failover("west"))
+        await asyncio.sleep(12)
+        world.storage.weather.hold = note
+        assert await is_verified(world, failover, 25)
+        world.storage.weather.hold = None
+        assert lines(world, "west", failover.id).keys() == {key for key, _ in lost}
+    assert set(readers) == {"west-auditor-1"}
+    assert len(asked) <= FILES + 40 * PAGE
+
+
+def test_a_walk_leaves_a_starved_auditor_and_goes_on_from_its_cursor(buckets):
+    assert offences(starve_an_auditor, Layout(auditors=2)) == []

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Collection, Iterable
 from dataclasses import dataclass, field
 from functools import partial
@@ -12,7 +12,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from siteswitch.guard.errors import WrongSite
-from siteswitch.network.calls import Failed
+from siteswitch.operations.walkers import Walker
 from siteswitch.protocol.cases import DAMAGE
 from siteswitch.protocol.messages.scrubbing import Coverage, Scrub, WalkName
 from siteswitch.protocol.transactions import is_row
@@ -22,39 +22,18 @@ from siteswitch.runtime import clock
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.tasks import regardless
 from siteswitch.site import Site
-from siteswitch.site.auditors import in_turn
 
 log = logging.getLogger(__name__)
 
 _FINISHED = "finished"
-_STEP_S = 24 * 3600.0
-"""A listing is one step, and takes minutes. The network itself notices an auditor that has died."""
 _RETRY_S = 30
 _FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.05, 2.0
-_KEPT_S = 30.0
 _PAGE = 1000
 _LEAST_REST_S, _MOST_REST_S = 30, 3600
 
 
 def _name(place: str, call: Scrub) -> str:
     return " ".join(filter(None, ["scrub", place, call.walk, str(call.part), call.store]))
-
-
-class _Walker:
-    """The auditor that takes a walk's steps. Each change costs the pages in hand, so one that stands in for another
-    keeps the walk for a while."""
-
-    def __init__(self, site: Site, place: str, turn: int) -> None:
-        self._auditors, self._turn = site.auditors[place], turn
-        self._names = in_turn(site.config, place, turn)
-        self._standing_in, self._until = 0, -math.inf
-
-    async def ask(self, step: Scrub) -> Coverage:
-        """If all have been passed over, the walk's own is tried anyway."""
-        able = self._auditors.able(self._turn + self._standing_in * (clock.now() < self._until))
-        if (chosen := self._names.index(able[0]) if able else 0) != self._standing_in:
-            self._standing_in, self._until = chosen, clock.now() + _KEPT_S
-        return await self._auditors.call(self._names[chosen], step, _STEP_S, (Failed,))
 
 
 @dataclass
@@ -72,6 +51,7 @@ class Walks:
     """The walks that are under way, less those whose step has been failing for long."""
     _retried_at: list[float] = field(default_factory=list, init=False)
     """When each try that is under way began, of those others."""
+    _burdens: dict[object, Counter[str]] = field(default_factory=lambda: defaultdict(Counter), init=False)
 
     def total(self, of: str) -> int:
         """How many bodies were `unread`, or were compared in one of the ways in `Coverage`, under any controller."""
@@ -148,21 +128,24 @@ class Walks:
 
     async def _take_steps(self, place: str, call: Scrub) -> None:
         name = _name(place, call)
-        turn = call.part + (call.store == "content")  # So a lone cell's two stores get a core each.
-        walker = _Walker(self.site, place, turn)
-        while (stored := self.cursors.get(name, "at ")) != _FINISHED:
-            step = replace(call, cursor=stored.removeprefix("at "))
-            coverage = await self._step(partial(walker.ask, step))
-            self.cursors[name] = _FINISHED if coverage.cursor is None else f"at {coverage.cursor}"
-            self.keys += coverage.keys
-            counts = Counter({"unread": coverage.unread, **coverage.compared})
-            if unstamped := counts["size"] and counts["size"] - counts["stamp"] - counts["stamping"]:
-                counts[f"unstamped in {call.part}"] = unstamped
-            for of, bodies in counts.items():
-                self.cursors[f"scrub {of}"] = str(self.total(of) + bodies)
-            self.found.update(coverage.found)
-            await self.after_step()
+        # A lone cell's two stores get a core each.
+        turn, burdens = call.part + (call.store == "content"), self._burdens[place, call.walk, call.store]
+        with contextlib.closing(Walker(self.site, place, turn, burdens)) as walker:
+            while (stored := self.cursors.get(name, "at ")) != _FINISHED:
+                step = replace(call, cursor=stored.removeprefix("at "))
+                self._note(name, call, await self._step(partial(walker.ask, step)))
+                await self.after_step()
         log.info("cell %d: comparison finished (%s)", call.part, name)
+
+    def _note(self, name: str, call: Scrub, coverage: Coverage) -> None:
+        self.cursors[name] = _FINISHED if coverage.cursor is None else f"at {coverage.cursor}"
+        self.keys += coverage.keys
+        counts = Counter({"unread": coverage.unread, **coverage.compared})
+        if unstamped := counts["size"] and counts["size"] - counts["stamp"] - counts["stamping"]:
+            counts[f"unstamped in {call.part}"] = unstamped
+        for of, bodies in counts.items():
+            self.cursors[f"scrub {of}"] = str(self.total(of) + bodies)
+        self.found.update(coverage.found)
 
 
 async def repair_dangling(site: Site, operation: str) -> None:

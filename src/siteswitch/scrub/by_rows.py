@@ -179,6 +179,6 @@ async def _serve() -> None:
 
 
 if __name__ == "__main__":
-    gc.set_threshold(20_000, 20, 50)
+    gc.set_threshold(1_000_000)  # More than the pages in hand, which it would otherwise walk again and again.
     with contextlib.suppress(EOFError, ConnectionError, KeyboardInterrupt):
         uvloop.run(_serve())
