@@ -51,14 +51,14 @@ the disk that loses unsynced writes, and `$RESULTS` the folder that you can copy
 
    | N | Action | What to do |
    | --- | --- | --- |
-   | 1 | `off`: all of the site that writes | Cut their power after `in_seconds`, which starts at 30. The stores are stalled meanwhile, so each second of lateness adds 2,000 writes to the loss. |
+   | 1 | `off`: 1% of the machines | Cut the listed `hosts` after `in_seconds`, which starts at 30. Switches follow one another until they are gone. |
    | 2 | `on` | Give them the command of step 4 again. |
-   | 3 | `off`: 1% of the machines | Cut the listed `hosts` after `in_seconds`. Switches follow one another until they are gone. |
+   | 3 | `off`: all of the site that writes | Cut their power after `in_seconds`. The stores are stalled meanwhile, so each second of lateness adds 2,000 writes to the loss. |
    | 4 | `on` | As 2. |
    | 5 | `release` | Give up every other machine, unless you want its logs. Packing the record takes a minute or two. |
    | 6 | `fetch` | Copy `$RESULTS/record.zip`. Run C's had 81 MB. |
 
-   Watch the count of machines while they load. A takeover ends its shard's load, and the run then waits in vain.
+   The run ends if a machine leaves while it loads a shard.
    A step that fails may skip its requests, so go by `action`. The run sees a cut by the silence of the machines' meters, and gives up on one that is 120 s late. It never runs a command on another machine.
    It prints each phase's rates as that ends. To end a run that is not worth going on with, send its process SIGTERM: it still packs its record.
    `record-so-far.zip` is written after every step. Puts are carried and a failover repairs at once, as in the product. `--carry-bytes 0` and `--no-repair` turn those off.
