@@ -1,6 +1,6 @@
 # A cancel that reached another gateway stopped a commit
 
-**Found by** a review of the gateway's promises. It was a known issue of 0.7.0.
+**Found by** the work on the gateway, which left it as a known issue with a failing test.
 
 **How it showed.** Two gateways were behind one address. A client's cancel reached the one that did not have its session, and a commit that was under way failed.
 

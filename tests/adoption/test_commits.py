@@ -220,7 +220,25 @@ def fail_over_and_rejoin(app):
     app.rejoin()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Only a restart asks whether it is partial.")
+async def test_a_failover_keeps_an_unanswered_transaction_that_a_query_has_shown(app, opened, monkeypatch):
+    """The journal has the same of it as in the next test: its place, and no outcome. But it has committed."""
+
+    async def commit_and_lose_the_site(pending, commit=_Pending.commit):
+        await asyncio.to_thread(cut_off_the_writer, app)
+        await commit(pending)
+        raise guard.OutcomeUnknown
+
+    await app.agree("counters")
+    with monkeypatch.context() as patch, pytest.raises(guard.OutcomeUnknown):
+        patch.setattr(_Pending, "commit", commit_and_lose_the_site)
+        await app.write(f"{BUMP(1)}; INSERT INTO outbox VALUES (-2)")
+    assert await app.rows(old := app.writer, "SELECT n FROM counters WHERE id = 1") == [(1,)]
+    await asyncio.to_thread(fail_over_and_rejoin, app)
+    assert await app.rows(old, "SELECT id FROM outbox WHERE id = -2") == [(-2,)]
+    assert (await app.agree("counters"))[0].startswith("(1,1")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/half-of-a-partial-transaction.md")
 async def test_a_failover_applies_an_unanswered_transaction_only_whole(app, opened, monkeypatch):
     """It has its place, and never commits."""
 
