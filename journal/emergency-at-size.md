@@ -6,7 +6,7 @@ At the full size [the report](where-the-time-goes.md) took 16 s with puts carrie
 A fifth of the machines were starved. In four places the code took a slow answer for a failure, and then did far more work than waiting would have cost.
 
 [counts.py](emergency-at-size/counts.py) runs an emergency of many cells in the simulator, under edits and reads, with a delay on every call to a store. It gives calls, bytes and simulated seconds, and knows nothing of processors or disks.
-**None of the changes below had run on many machines when this was written.**
+**Its figures are one run each, and say nothing of the full size.**
 
 ## What the fixes of 0.7.1 cost at forty cells
 
@@ -39,6 +39,12 @@ The large benchmark marks no read for the writer, so the leader lease is not on 
 | Just after the bare failover 3% of all reads were of lost keys, and each took four queries. | While the old site is fenced, a process [remembers a lost key](../src/siteswitch/guard/read/lately_lost.py) for up to a second, under the cache's ticket. | For one busy key, under a quarter of the queries. We have not measured it under the benchmark's spread of keys. | A loss that ends with no write may be refused for a second longer. |
 | Held pages whose links are in doubt are renewed in a batch for each cell. Among forty cells those batches had one link each. | A process asks each cell at most every 0.16 s, and more often among fewer cells. | For 1,500 such reads at 1,000 a second among forty simulated cells, 1,227 queries for 3,227. | Those reads took 0.094 s for 0.016. The processor time that it saves was not measured. |
 
+## On four full cells
+
+One run on real machines at `8d51ba18`, with puts carried and little stolen time, had all of these changes but the promotion's replica and the renewal's pace. It has no old code beside it, and no slow cell to speak of.
+Puts opened after 1.1 s, and the report of 55 keys took 1.5 s. The cells' promotions took 0.22 to 0.49 s, and their examining 0.16 to 0.33.
+The rejoin took 23 s. The old site had caught up on deletes after 4 s, on rows after 9, on files after 14 and **on content after 21,** where two of the last three cells had a machine with no idle core.
+
 ## What failed, and what we left
 
 - **Examining again only the keys that list a late cell's.** We built that first. Starved cells then went through their whole chain of calls twice, and a simulated report took 11.0 s for 9.2. Waiting at the links is simpler too.
@@ -46,7 +52,7 @@ The large benchmark marks no read for the writer, so the leader lease is not on 
 - **Checking links beside the bodies.** Two uploads of one carried file could then meet, and in Garage the second hides the first for a moment.
 - **A quicker opening.** On a lab of six cells with 4,700 lost writes, the command reached the controller after 0.38 s, had been checked by 0.53 and sealed by 0.71, and opened writes at 1.56.
   Of the promotion's 0.7 s, the round trip that records its losses took 0.2, and setting them aside 0.12. No other call took over 0.06. So 1.5 s at the full size needs writes to open before the losses are recorded, which [was rejected](promoting.md#options).
-- **A quicker catching up.** The third climb's old site had its Cassandra machines 80% busy, and its record does not say which store was last. The controller now logs that.
+- **A quicker catching up.** The third climb's old site had its Cassandra machines 80% busy, and its record does not say which store was last. The controller now logs that, and in four cells it was the content. We changed no window without machines to try it on.
   Each auditor also reads the outage's journal, of which a keeper can keep only about a third split by cell. We compute 10 to 20 s of each keeper's time for that.
 
 The tests are in tests/simulation/test_slow_cells.py, test_lately_lost.py and test_renewing_links.py, and tests/stores/test_valkey.py.
