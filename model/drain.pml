@@ -7,7 +7,7 @@
  * There is no clock. What the code gets from durations is assumed here:
  *   - every share has made its first look before the outage;
  *   - the probe that follows a failed copy still meets the outage;
- *   - the watermark that a later attempt falls back to was seen before the outage.
+ *   - the watermark that a later attempt falls back to was seen before the outage, whichever auditor has the share.
  * The store's watch may miss the outage, and notices only a watermark that is lower than the one it wrote.
  */
 

@@ -184,6 +184,39 @@ def test_every_share_that_uses_a_store_begins_again_when_one_finds_it_out_of_sig
     assert run_script(partial(restore_at_the_fence, seed), Layout(shards=1 + seed % 2, auditors=2), 0).offences == []
 
 
+async def restore_and_lose_an_auditor(delay_s, world, clients, faults, operator):
+    """The drain meets the outage. The store's watch misses it, and raises the watermark over what was lost."""
+    faults.loses_data, backups, fenced = True, [], asyncio.Event()
+    east, west = (world.storage.sites[name] for name in ("east", "west"))
+
+    async def back_up():
+        while not fenced.is_set():
+            backups.append(copied(vars(west.bodies["blobs"])))
+            await asyncio.sleep(0.15)
+
+    async def restore():
+        await fenced.wait()
+        with faults.hung(east.servers["blobs"]):  # So nothing can be copied again yet.
+            with faults._down(west.servers["blobs"]):
+                await asyncio.sleep(0.2)
+                vars(west.bodies["blobs"]).update(backups[-4])
+            await asyncio.sleep(1.5)
+            world.kill("west-auditor-1")
+        await asyncio.sleep(4)
+        world.start("west-auditor-1")
+
+    await asyncio.sleep(3 + delay_s)
+    world.events.tripwires["Yield"] = fenced.set
+    tasks = [asyncio.create_task(back_up()), asyncio.create_task(restore())]
+    await switch_under_load(clients, operator)
+    await asyncio.gather(*tasks)
+
+
+@pytest.mark.parametrize("delay_s", [0, 0.2, 0.4, 0.6, 0.8])
+def test_an_auditor_that_takes_a_share_over_believes_no_newer_watermark(delay_s):
+    assert run_script(partial(restore_and_lose_an_auditor, delay_s), Layout(auditors=2), 0).offences == []
+
+
 async def end_an_earlier_proof_late(world, clients, faults, operator):
     async def reach():
         site = world.services["west-auditor-0"]._site

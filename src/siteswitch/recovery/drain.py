@@ -97,10 +97,13 @@ class Drains:
         if not (drain := self._running.get(name)):
             self._site.tasks.spawn(self._drop_once_unasked(name))
         if not drain or drain.attempt < call.attempt:
-            self._running[name] = Drain(self._site, call.share, call.attempt, drain, call.scope)
+            self._running[name] = Drain(self._site, call.share, call.attempt, drain, call.scope, call.ceilings)
             if drain:
                 drain.tasks.cancel()
-        return await self._running[name].reach(call.version, final=call.final)
+        drain = self._running[name]
+        answer = await drain.reach(call.version, final=call.final)
+        answer.old_marks = dict(drain.old_marks())
+        return answer
 
     async def _drop_once_unasked(self, name: tuple[str, Share]) -> None:
         try:
@@ -202,7 +205,15 @@ class DrainApplier(Applier):
 
 
 class Drain:
-    def __init__(self, site: Site, share: Share, attempt: int, earlier: "Drain | None", scope: Scope = "all") -> None:
+    def __init__(
+        self,
+        site: Site,
+        share: Share,
+        attempt: int,
+        earlier: "Drain | None",
+        scope: Scope = "all",
+        ceilings: Mapping[Lane, Version] | None = None,
+    ) -> None:
         self._scope = scope
         self._site, self._share, self._cell = site, share, site.stores.cells[share.cell]
         self.tasks, self.asked_at, self.attempt = Tasks(), clock.now(), attempt
@@ -212,7 +223,7 @@ class Drain:
         self._began_at, self._proved_at = clock.now(), -math.inf
         self._trusted: deque[tuple[float, Mapping[Lane, Version]]] = deque()
         """The body stores' watermarks at each look, from the last that is old enough to begin again from."""
-        self._ceilings: Mapping[Lane, Version] = earlier._old_marks() if earlier else {}
+        self._ceilings: Mapping[Lane, Version] = earlier.old_marks() if earlier else ceilings or {}
         self._first_look: dict[Store, Trust] = {}
         """At the cell's stores, before anything was checked. The proof holds only for those incarnations."""
         self._looking: asyncio.Task[None] | None = None
@@ -226,7 +237,7 @@ class Drain:
         self._proof: asyncio.Task[None] | None = None
         self._reading = self.tasks.spawn(repeat("draining", self._follow, 0))
 
-    def _old_marks(self) -> Mapping[Lane, Version]:
+    def old_marks(self) -> Mapping[Lane, Version]:
         """A store's watch can miss a short outage, and then raises the watermark over whatever a restore has taken.
         So a later attempt believes no watermark above one that was seen well before it was ordered."""
         while len(self._trusted) > 1 and self._trusted[1][0] < clock.now() - _HINDSIGHT_S:

@@ -9,6 +9,8 @@ import contextlib
 import logging
 import math
 
+from msgspec.structs import replace
+
 from siteswitch.network.calls import Unreachable
 from siteswitch.protocol.journal import State
 from siteswitch.protocol.messages.auditors import Ping
@@ -122,6 +124,8 @@ class SiteDrain:
 
     async def _ask(self, call: Reach) -> Reached:
         timeout_s = _PATIENCE_S if call.share in self._unfinished and not call.final else _SILENT_S
+        if last := self._answers.get(call.share):
+            call = replace(call, ceilings=last.old_marks)
         try:
             return await self._auditors.ask(call.share.turn, call, timeout_s)
         except Unreachable:

@@ -3,10 +3,10 @@
 from collections.abc import Iterable
 from typing import Literal, Self
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from siteswitch.protocol.arming import Arming
-from siteswitch.protocol.journal import Entry, Hold, Intent, Store
+from siteswitch.protocol.journal import Entry, Hold, Intent, Lane, Store
 from siteswitch.protocol.messages import Call
 from siteswitch.protocol.messages.recovery import Share
 from siteswitch.protocol.operations import Switch
@@ -109,6 +109,8 @@ class Reached(Struct, array_like=True):
     failed_caches: set[str]
     again: tuple[Store, ...] = ()
     """Every share that uses one of these stores of the cell's must begin again."""
+    old_marks: dict[Lane, Version] = field(default_factory=dict)
+    """The body stores' watermarks from before any outage that the share may yet find."""
 
 
 Scope = Literal["all", "opening", "bodies"]
@@ -126,6 +128,8 @@ class Reach(Call[Reached]):
     """What an earlier one has checked is forgotten."""
     scope: Scope = "all"
     """The same in all the calls of one operation."""
+    ceilings: dict[Lane, Version] = field(default_factory=dict)
+    """The share's last `old_marks`. An auditor that takes it over believes no higher watermark."""
 
 
 class Prepared(Struct):
