@@ -86,6 +86,12 @@ class Remote:
         return await method(items, *args, **more)
 
     @property
+    def has_dropped_its_replica(self) -> Any:
+        """A simulated database has no replica, unless a test says so."""
+        ask = getattr(self._server.store, "has_dropped_its_replica", None)
+        return ask and (lambda: self._call("rows.has_dropped_its_replica", ask, (), {}))
+
+    @property
     def put_all(self) -> Any:
         async def put_all(bodies: Any) -> None:
             await asyncio.gather(*(self.put(*body) for body in bodies))

@@ -15,8 +15,8 @@ from siteswitch.site import Site
 
 
 class Exposure:
-    def __init__(self, site: Site, holder: Holder) -> None:
-        self._site, self._holder, self._most_s = site, holder, site.config.at_risk_seconds
+    def __init__(self, site: Site, holder: Holder, most_s: float | None) -> None:
+        self._site, self._holder, self._most_s = site, holder, most_s
         self._passed: dict[Copied, tuple[Version, float]] = dict.fromkeys(get_args(Copied), (0, -math.inf))
         """By store, a watermark of the standby's, and when the journal went beyond it."""
 

@@ -21,6 +21,7 @@ from siteswitch.guard.write.evictions import Evictions
 from siteswitch.guard.write.exposure import Exposure
 from siteswitch.guard.write.parcels import Packer
 from siteswitch.guard.write.resends import complete_first_try, first_try_stands, judge_lost_tries, may_be_lost
+from siteswitch.guard.write.second_copies import SecondCopies
 from siteswitch.guard.write.unseen import expect_no_unseen_try
 from siteswitch.guard.write.uploads import Upload, Uploads
 from siteswitch.guard.write.waves import Job, Waves, time_stage
@@ -89,11 +90,12 @@ class Writer:
     def __init__(self, site: Site, lease: Lease, *, for_clients: bool = False, repairs: bool = False) -> None:
         """A repair's puts are neither forwarded nor refused for being bare. Their data stays where it came from."""
         self._for_clients = for_clients
-        self.uploads, self._exposure = Uploads(site, lease.holder), Exposure(site, lease.holder)
+        self.uploads = Uploads(site, lease.holder)
+        self._exposure = Exposure(site, lease.holder, site.config.at_risk_seconds)
         self._site, self._stores, self.lease, self._holder = site, site.stores, lease, lease.holder
         self.admission = Admission(site, lease, repairs=repairs)
         self.packer, self._checks = Packer(site), Checks(site, lease)
-        self._in_flight = 0
+        self._in_flight, self._second_copies = 0, SecondCopies(site, lease)
         self._waves = Waves(site, lease, self.admission, self.packer, self._checks, self._evict)
         commits = (partial(self._checks.commit, cell.index, patient=True) for cell in site.stores.cells)
         self.bars = Bars(site, lease.holder, [Batcher(site.tasks, commit, at_once=1, size=50) for commit in commits])
@@ -230,6 +232,8 @@ class Writer:
         if job.fate != Fate.COMMITTED:
             return await self._explain(course, job, settled)
         assert job.verdict
+        if self._for_clients and job.carriage < Carriage.CARRIED and not sent.revision.deleted:
+            await self._second_copies.await_one(cell.index, job.version)
         await self._acknowledge(job.version, job.waits, job.evicted, job.confirmed)
         is_safe, created = job.carriage >= Carriage.CARRIED, job.verdict.result == Result.CREATED
         bare, late = not (is_safe or sent.revision.deleted), job.carriage == Carriage.SENT
@@ -337,7 +341,9 @@ class Writer:
         confirmed = self.admission.confirm(made, Fate.COMMITTED) if Wait.OUTCOME in waits else None
         await self._acknowledge(version, waits, self._evict(resend, version), confirmed)
         is_put = self._for_clients and not resend.revision.deleted
-        return Receipt(answer, bare=is_put and await may_be_lost(self._site, self._holder.state, resend, made))
+        if bare := is_put and await may_be_lost(self._site, self._holder.state, resend, made):
+            await self._second_copies.await_one(self._stores.shard_index(resend.revision.key), made)
+        return Receipt(answer, bare=bare)
 
     async def acknowledge_delete(self, version: Version, timeout_s: float) -> None:
         """Every commit that has attempted a delete ends here. Once this returns, the journal is in a
