@@ -2,6 +2,12 @@
 
 import json
 import sys
+from collections import defaultdict
+from pathlib import Path
+from statistics import median
+
+from siteswitch_lab.bench.base import is_error, load_writes
+from siteswitch_lab.judge import record
 
 WANTED = {
     "bench-pause": "writes writes_unserved pause_seconds worst_gap_seconds slowest_write_seconds held_seconds "
@@ -19,6 +25,22 @@ def brief(value):
     return f"{value:.3g}" if isinstance(value, float) and value < 100 else str(value)
 
 
+def course(folder):
+    """When the orders came, and by spans of 4 s the writes that failed or took over 3 s, with their median KB."""
+    recorded, slow = record.load(Path(folder)), defaultdict(list)
+    for call in (writes := load_writes(recorded)):
+        if is_error(call) or call.end - call.start > 3:
+            slow[int(call.start) // 4 * 4].append(call.size)
+    puts = [call for call in writes if call.method == "PUT" and call.acknowledged]
+    small, large = ([call for call in puts if (call.size > 256 << 10) == above] for above in (False, True))
+    return {
+        "orders_at": [round(step.start) for step in recorded.commands("switch")],
+        "slow": {str(at): [len(sizes), int(median(sizes) / 1000)] for at, sizes in sorted(slow.items())},
+        "small_bare_of": [sum(call.bare for call in small), len(small)],
+        "large_bare_slow_of": [sum(c.bare for c in large), sum(c.end - c.start > 1.5 for c in large), len(large)],
+    }
+
+
 result = json.load(sys.stdin)
 if (name := result.get("name")) == "bench-reads":
     parts = {part: one for part, one in result.items() if isinstance(one, dict) and "site_cpu_us" in one}
@@ -28,7 +50,8 @@ elif name == "bench-steady":
     shown = {"page": usual["latency_ms"]["page"], "cpu_ms": usual["cpu_ms_per_write"], "errors": usual["errors"]}
 elif name in WANTED:
     shown = {figure: result.get(figure) for figure in WANTED[name].split()}
-    shown["cores"] = {role: used["all"] for role, used in result["cores_under_load"].items()}
+    shown["cores"] = sum(used["all"] for used in result["cores_under_load"].values())
+    shown |= course(result["record"]) if name == "bench-pause" else {}
 else:
     usual = "format name verdict promises requests switches failovers write_gaps record page options peak_mib"
     shown = {figure: one for figure, one in result.items() if figure not in usual.split() and "link_" not in figure}
