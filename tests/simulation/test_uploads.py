@@ -223,6 +223,29 @@ def test_a_stall_delays_only_the_first_put_of_its_own_lane(how):
     assert offences(partial(stall_a_lane, how)) == []
 
 
+async def upload_while_a_lane_comes_and_goes(stalled_s, flowing_s, scene):
+    async def come_and_go():
+        for _ in range(6):
+            with scene.faults.hung(scene.world.storage.sites["west"].servers["blobs"]):
+                await asyncio.sleep(stalled_s)
+            await asyncio.sleep(flowing_s)
+
+    lagging, puts = asyncio.create_task(come_and_go()), []
+    while not lagging.done():
+        puts.append(scene.put(FILES[len(puts) % 4], **LARGE))
+        await asyncio.sleep(0.25)
+    puts = await asyncio.gather(*puts)
+    waited = [put.start - puts[0].start for put in puts if took_s(put) > 1]
+    assert max(waited) < (2 if flowing_s > 1 else 1) * (stalled_s + flowing_s)
+    await asyncio.sleep(4)
+    assert (await scene.put(**LARGE)).forwarded
+
+
+@pytest.mark.parametrize(("stalled_s", "flowing_s"), [(2, 0.6), (3, 0.75), (3, 1.5)])
+def test_a_lag_that_comes_and_goes_delays_only_the_first_puts(stalled_s, flowing_s):
+    assert offences(partial(upload_while_a_lane_comes_and_goes, stalled_s, flowing_s)) == []
+
+
 async def starve_a_cell(scene):
     shard_of = scene.world.services["east-web-0"]._site.stores.shard_index
     starved, other = (next(key for key in PAGES if shard_of(key) == cell) for cell in (0, 1))

@@ -4,7 +4,7 @@ The pieces go to one of the standby's auditors as they arrive, before the put ha
 both sites store the body side by side. journal/uploads.md has the reasons.
 
 Each process judges each lane, which is one store of one cell, by its own calls. Once a lane is late, its puts go bare
-and wait for nothing, until a trial call is prompt again.
+and wait for nothing, until trial calls have been prompt for a while.
 """
 
 import asyncio
@@ -43,7 +43,9 @@ _MOST_BYTES = 16 << 20
 _SENDING_S = 5.0
 """A put waits for its pieces to leave for this long, and for their time at the slowest rate."""
 _CALL_S, _TRIAL_S = 600.0, 10.0
-_FIRST_REST_S, _MOST_REST_S = 0.25, 8.0
+_FIRST_REST_S, _MOST_REST_S = 1.0, 8.0
+_APART_S = 0.25
+_RELAPSE_S = 10.0
 _UNUSED_S = 60.0
 _MOST_AHEAD = 32
 """Uploads that are sent on as they arrive, each with a piece in memory. The others leave once they are whole."""
@@ -58,10 +60,10 @@ class _Lane:
         self._site, self.cell, self.store = site, cell, store
         self.window, self.changed = Pace(_FIRST_BYTES, _QUEUED_S, _MOST_BYTES), Signal()
         self.trails, self.wanted_at = False, -math.inf
-        self._failed_at, self._rest_s = math.inf, _FIRST_REST_S
+        self._failed_at, self._recovered_at, self._rest_s = math.inf, -math.inf, _FIRST_REST_S
 
     def succeeded(self) -> None:
-        self._failed_at, self._rest_s = math.inf, _FIRST_REST_S
+        self._failed_at = math.inf
 
     def failed(self, began_at: float) -> None:
         """An auditor's restart fails every upload that it had begun to take, and none that begins afterwards."""
@@ -77,15 +79,19 @@ class _Lane:
             self._site.tasks.spawn(self._await_recovery())
 
     async def _await_recovery(self) -> None:
-        """A thin link passes each trial and fails each upload, so it is rested for ever longer."""
+        """Every trial of a whole rest must be prompt, since a lane that lags lets a burst through now and then.
+
+        A thin link passes each trial and fails each upload, so each relapse doubles the rest.
+        """
+        has_relapsed, prompt_since = clock.now() - self._recovered_at < _RELAPSE_S, math.inf
+        self._rest_s = min(2 * self._rest_s, _MOST_REST_S) if has_relapsed else _FIRST_REST_S
         try:
-            await asyncio.sleep(self._rest_s)
-            self._rest_s = min(2 * self._rest_s, _MOST_REST_S)
-            while clock.now() < self.wanted_at + _UNUSED_S and not await self._is_prompt():
-                await asyncio.sleep(_FIRST_REST_S)
+            while clock.now() < min(prompt_since + self._rest_s, self.wanted_at + _UNUSED_S):
+                await asyncio.sleep(_APART_S)
+                prompt_since = min(clock.now(), prompt_since) if await self._is_prompt() else math.inf
         finally:
             self.window.narrow()
-            self.trails, self._failed_at = False, math.inf
+            self.trails, self._failed_at, self._recovered_at = False, math.inf, clock.now()
 
     async def _is_prompt(self) -> bool:
         site, began = self._site, clock.now()
