@@ -135,7 +135,6 @@ def test_a_budget_keeps_a_thin_links_queue_short_and_opens_again_with_the_link()
     assert sent.keys() >= {*range(500), *range(3300, 4000)}
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/carried-pages-wait-on-a-full-link.md")
 def test_no_queue_stands_on_a_link_that_is_offered_a_little_too_much():
     budget, in_flight, free_at, waits = Budget(), [], 0.0, []
     for tick in range(3000):  # It is offered 220 KB/s, and the link carries 200.
@@ -148,3 +147,23 @@ def test_no_queue_stands_on_a_link_that_is_offered_a_little_too_much():
             in_flight.append((free_at + 0.08, budget.send(2_200, now)))
             waits.append(free_at + 0.08 - now)
     assert sorted(waits)[len(waits) * 99 // 100] < 0.4
+    assert len(waits) > 0.99 * 30 * 200_000 / 2_200
+
+
+def share_that_is_carried(answered_at):
+    """Of parcels that are offered every 10 ms for 30 s, to a wide link."""
+    budget, in_flight, sent = Budget(), [], 0
+    for tick in range(3000):
+        now = tick / 100
+        budget.note_round_trip(0.08, now)
+        while in_flight and in_flight[0][0] <= now:
+            budget.end(in_flight.pop(0)[1], now)
+        if budget.has_room(now):
+            in_flight.append((answered_at(now), budget.send(2_200, now)))
+            sent += 1
+    return sent / 3000
+
+
+def test_brief_stalls_make_no_put_bare_and_a_slow_disk_under_a_seconds_puts():
+    assert share_that_is_carried(lambda now: now + 0.08 + max(0, 0.4 - now % 0.6)) == 1
+    assert share_that_is_carried(lambda now: now + 0.08 + 0.3 * (now > 5)) > 1 - 1 / 30
