@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from siteswitch.cli import wording
 from siteswitch_lab import configs
 
 pytestmark = pytest.mark.bare
@@ -40,6 +41,7 @@ def test_a_switch_to_the_writer_waits_for_a_move_away_and_then_moves_back(module
         ("done", "east"),
     ]
     assert lab.run("status")[1]["writer"] == "east"
+    assert ["Waited for earlier" in wording.operation(each.result()[1]) for each in (away, back)] == [False, True]
 
 
 def test_a_switch_whose_target_dies_says_that_it_aborted(module_lab, module_wiki, draining, wait_for):

@@ -8,7 +8,7 @@ from textwrap import fill, indent
 
 from siteswitch import escaping
 from siteswitch.cli.outcome import Json
-from siteswitch.protocol.operations import REPAIR
+from siteswitch.protocol.operations import REPAIR, TURN
 
 _PROBLEMS_SHOWN = _CELLS_SHOWN = 5
 _STALLED_S = 5
@@ -125,6 +125,8 @@ def operation(operation: Json) -> str:
         rows.append((f"{expected}write pause", duration(operation["write_pause_seconds"])))
     if operation.get("held_seconds"):
         rows.append(("Large writes held", duration(operation["held_seconds"])))
+    if waited_s := sum(step["seconds"] for step in operation.get("steps", ()) if step["name"] == TURN):
+        rows.append(("Waited for earlier orders", duration(waited_s)))
     if operation["writes_open_seconds"] is not None:
         rows.append(("Writes open after", duration(operation["writes_open_seconds"])))
     if operation["counts"] or operation["complete"] is not None:
