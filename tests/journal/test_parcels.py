@@ -167,3 +167,18 @@ def share_that_is_carried(answered_at):
 def test_brief_stalls_make_no_put_bare_and_a_slow_disk_under_a_seconds_puts():
     assert share_that_is_carried(lambda now: now + 0.08 + max(0, 0.4 - now % 0.6)) == 1
     assert share_that_is_carried(lambda now: now + 0.08 + 0.3 * (now > 5)) > 1 - 1 / 30
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/carried-pages-wait-on-a-full-link.md")
+def test_no_put_waits_long_when_the_parcels_share_of_a_link_falls():
+    budget, in_flight, free_at, waits = Budget(), [], 0.0, []
+    for tick in range(2000):  # It is offered 220 KB/s. For 3 s the link carries half of the 240 that it did.
+        now = tick / 100
+        budget.note_round_trip(0.08, now)
+        while in_flight and in_flight[0][0] <= now:
+            budget.end(in_flight.pop(0)[1], now)
+        if budget.has_room(now):
+            free_at = max(free_at, now) + 2_200 / (120_000 if 6 <= now < 9 else 240_000)
+            in_flight.append((free_at + 0.08, budget.send(2_200, now)))
+            waits.append(free_at + 0.08 - now)
+    assert sorted(waits)[len(waits) * 99 // 100] < 0.4
