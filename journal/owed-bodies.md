@@ -34,6 +34,20 @@ These are model/owed.pml and tests/simulation/test_owed_bodies.py. The second dr
 
 ## Figures
 
+[sick_site.py](the-drain/sick_site.py) makes six simulated switches among eight cells, a fifth of whose machines are starved. The later column also has the [shorter wait for a good round](when-to-fence.md#when-no-short-round-comes), in its first form.
+
+| Seconds | At `8c03aebe` | With owed bodies |
+| --- | --- | --- |
+| The longest gap between any two acknowledgements: mean; worst | 0.92; 1.55 | 0.48; 0.94 |
+| The last drain: mean; worst | 0.75; 1.19 | 0.35; 0.82 |
+| The command: mean; worst | 22.0; 31.8 | 10.8; 11.4 |
+
+What is left of the last drain is a starved database, and then the eviction from a starved cache node.
+
+With forty cells and 240 guards, though only 200 writes a second, two fronts and one site's primary lost power at the fence. Each of the two switches aborted cleanly, and the next was done with both fronts still off,
+in 24 and 25 s with gaps of 0.8 and 1.1 s. No check refused one for want of a guard's word. The simulator has no replicas, and no nodes within a body store, so it says nothing of their loss.
+One of the aborts [took 45 s](bugs/dead-database-held-the-whole-pause.md).
+
 `drill starved-files` made ten switches beside a Garage with 35% of a core, at a load average of 70 to 135. They paused writes for 0.17 to 0.38 s. The Garage was then killed as its site opened, and the switch went back in 13.6 s.
 
 ## What it costs

@@ -47,13 +47,14 @@ Open intents no longer count as left, since the [fence sends them on](forty-shar
 At the full size a switch drained for 42 s, and then accepted the 2.1 s that it could have had much sooner. The square law was made for a lag that passes. Among 250 machines some are always
 starved, so the rounds are samples of one distribution, and waiting helps only until a good one has been seen.
 
-After 6 s of rounds, a switch now accepts one that is within 20% of the best so far, unless it has just improved on that best by as much. The 20% compounds every 6 s, or one lucky round
-would be waited for until the square law took over. This holds up to 2.5 s. A longer round still waits as before, since a lag of 3 s that ends after 25 s is worth waiting out.
+After 6 s of rounds, a switch now accepts one that is among the best quarter so far, and after 12 s one of the better half, unless it has just beaten the best by a fifth.
+We first asked for a round within 20% of the best, and 20% more every 6 s. A simulated switch of bare puts then drained for 35 s, and the rule computes as much after one lucky round.
+A short round is followed by one more, with large writes held. Rounds of about a second seldom gave two short ones in a row, and drains took up to 21 s, so after 6 s that second round need not be short. Four such switches then drained for 7 to 11 s, against 7 to 21. All this holds up to 2.5 s. A longer round still waits as before, since a lag of 3 s that ends after 25 s is worth waiting out.
 
 | Rounds, s | Accepted after, before | Now |
 | --- | --- | --- |
 | All 2.2 | 40 | 8.8 |
-| 2.4, 2.2, 1.5, 2.4, 2.3, 1.6, and again | 25 | 12.4, at a round of 1.6 |
+| 2.4, 2.2, 1.5, 2.4, 2.3, 1.6, and again | 42 | 12.4, at a round of 1.6 |
 | All 3.1 | 53 | 53 |
 
 These are computed by the rule itself. The cost is a pause of up to 2.5 s where a lag of that size would have passed within 40 s.

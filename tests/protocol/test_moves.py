@@ -1,6 +1,7 @@
 """When a planned switch fences."""
 
 from dataclasses import replace
+from itertools import accumulate
 
 import pytest
 
@@ -62,6 +63,17 @@ def test_it_does_not_wait_long_for_a_shorter_pause_than_any_round_has_promised()
     uneven = [Round(seconds, 0, 0, 0, 0) for seconds in (2.4, 2.2, 1.5, 2.4, 2.3, 1.6) * 9]
     assert fenced_after(uneven) == pytest.approx(12.4)
     assert fenced_after(steady(3.1)) > 45
+
+
+def test_a_short_round_need_not_be_followed_by_another_after_a_long_wait():
+    approach, rounds = Approach(TIMEOUT_S), [0.9, 1.1, 1.1, 1.2, 1.2, 1.3, 0.9, 1.6]
+    waits = accumulate(rounds)
+    accepted = [approach.may_fence(Round(seconds, 0, 0, 0, 0), next(waits), BUDGET_S, TRIP_S) for seconds in rounds]
+    assert accepted == [False] * 6 + [True, True]
+
+
+def test_one_lucky_round_is_not_waited_for_again():
+    assert fenced_after([*steady(0.5)[:1], *steady(2.2)]) < 12
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="It waits for a shorter pause: journal/when-to-fence.md")

@@ -6,6 +6,7 @@ and accepts a longer pause only as its drain timeout nears.
 
 import hashlib
 import math
+from bisect import bisect_left
 from collections.abc import Mapping
 from dataclasses import dataclass
 
@@ -33,9 +34,9 @@ HUNG_S = 20.0
 _QUICK_S = 0.08
 """Accepted at once. What is accepted then doubles in this time, or sooner under a short drain timeout:"""
 _DOUBLING_S = 0.75
-_BEARABLE_S, _SAMPLED_S, _AS_GOOD = 2.5, 6.0, 1.2
-"""Among many machines some are always slow, and no round is short. After so long, a round that is about as good as the
-best so far is accepted, if it is bearable. A longer one is more likely to be a lag that will pass."""
+_BEARABLE_S, _SAMPLED_S = 2.5, 6.0
+"""Among many machines some are always slow, and few rounds are short. After so long, a round among the best quarter so
+far is accepted if it is bearable, and after twice as long one of the better half. A longer one may be a passing lag."""
 _QUEUE_S, _QUEUE_AWAITED_S = 0.5, 4.0
 _MARGIN = 1.5
 _LAST_CHANCE = 0.9
@@ -141,7 +142,10 @@ class Approach:
     def __init__(self, drain_timeout_s: float) -> None:
         self._timeout_s = drain_timeout_s
         self._keys_per_s, self._bytes_per_s = map(float, _ASSUMED)
-        self._before_s = self._short_since_s = self._queued_since_s = self._best_s = self._began_s = math.inf
+        self._before_s = self._short_since_s = self._queued_since_s = self._began_s = math.inf
+        self._earlier_s: list[float] = []
+        self._was_short = False
+        """The round before was accepted, and this one follows only so that large writes are held during it."""
         self.predicted_s = math.inf
         """How long the rest would take to drain after a fence."""
         self.is_late = False
@@ -155,8 +159,7 @@ class Approach:
         left_s = max(last.keys_left / self._keys_per_s, last.bytes_left / self._bytes_per_s)
         self.predicted_s = max(lag_s, left_s)
         shrinking, self._before_s = lag_s < 0.8 * self._before_s, lag_s
-        improving = _AS_GOOD * self.predicted_s < self._best_s
-        self._best_s, self._began_s = min(self._best_s, self.predicted_s), min(self._began_s, waited_s)
+        is_good = self._rank(waited_s)
         late = min(1.0, waited_s / (_LAST_CHANCE * self._timeout_s))
         self.is_late = late == 1
         if max(_MARGIN * (self.predicted_s + round_trip_s), 2 * round_trip_s) > budget_s:
@@ -164,15 +167,23 @@ class Approach:
         if self._awaits_a_queue(last.queue_s - round_trip_s, waited_s) and not self.is_late:
             return False
         if self.is_long:
-            # What is as good as the best grows too, or one lucky round would be waited for again for ever.
-            sampled = (waited_s - self._began_s) / _SAMPLED_S
-            as_good_s = min(_BEARABLE_S, self._best_s * _AS_GOOD ** min(sampled, 10))
-            if sampled >= 1 and not improving and self.predicted_s <= as_good_s:
+            if is_good and self.predicted_s <= _BEARABLE_S:
                 return True
             return (self.is_late or not shrinking) and self.predicted_s <= SHORT_S + budget_s * late**2
         self._short_since_s = min(self._short_since_s, waited_s)
         doublings = (waited_s - self._short_since_s) / min(_DOUBLING_S, self._timeout_s / 20)
-        return self.is_late or self.predicted_s <= _QUICK_S * 2 ** min(doublings, 10)
+        self._was_short = self.is_late or self.predicted_s <= _QUICK_S * 2 ** min(doublings, 10)
+        return self._was_short
+
+    def _rank(self, waited_s: float) -> bool:
+        """Notes the latest round. Returns whether a much better one is unlikely to come soon."""
+        self._began_s, earlier = min(self._began_s, waited_s), self._earlier_s
+        sampled, better = (waited_s - self._began_s) / _SAMPLED_S, bisect_left(earlier, self.predicted_s)
+        is_improving = not earlier or self.predicted_s < 0.8 * earlier[0]
+        is_good = sampled >= 1 and (self._was_short or (not is_improving and better <= len(earlier) * sampled / 4))
+        earlier.insert(better, self.predicted_s)
+        self._was_short = False
+        return is_good
 
     def _awaits_a_queue(self, queue_s: float, waited_s: float) -> bool:
         """A fence would join one at a database. But its age does not say where it is, and some never end."""
