@@ -54,7 +54,7 @@ def show_reads(title, start, end):
 
 lab = Lab(sys.argv[1])
 options, began_at = lab.folder.plan.options, time.time()
-planted = [seed.file_name(number * (options.media - 1) // 4) for number in range(5)]
+planted = [*map(seed.file_name, [1, options.pages - 1, options.media // 2, options.media - 2, options.media - 1])]
 for object_ in planted:
     obstore.delete(Backdoor(lab.info(), "west").bucket(key_hash(object_[0]) % options.shards), name_of(object_))
 with contextlib.ExitStack() as stack:

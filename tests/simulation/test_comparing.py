@@ -13,9 +13,10 @@ from siteswitch.protocol.cases import DAMAGE
 from siteswitch.protocol.keys import key_hash
 from siteswitch.protocol.operations import Failover, Rejoin, Switch
 from siteswitch.runtime import clock
-from siteswitch.scrub import by_rows, scrubber, walk
+from siteswitch.scrub import by_rows, links, scrubber, walk
 from siteswitch.scrub.scrubber import Scrubber
 from siteswitch.stores.base import StoreError
+from siteswitch_lab.simulation.clients import Change
 from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.servers import Remote
 from siteswitch_lab.simulation.stores import bodies as memory_bodies
@@ -261,3 +262,38 @@ async def starve_an_auditor(world, clients, faults, operator):
 
 def test_a_walk_leaves_a_starved_auditor_and_goes_on_from_its_cursor(buckets):
     assert offences(starve_an_auditor, Layout(auditors=2)) == []
+
+
+async def lose_listed_files(world, clients, faults, operator, notes):
+    faults.loses_data = True
+    objects, west = await written(clients, many("blobs", 300)), world.storage.sites["west"]
+    pages = dict(zip(many("content", 30), objects[9::10], strict=True))
+    for number, (page, (file, _)) in enumerate(pages.items()):
+        await clients.write(Change(10_000 + number, page, links=(file,)), "east")
+    await asyncio.sleep(3)
+    check, checked, holds_s = links._check, [], iter([0, 0, 60])  # Before a call, and after.
+
+    async def counting(job, heads):
+        checked.extend(heads)
+        await check(job, heads)
+
+    async def hold_the_notes(label):
+        if label == "rows.linking" and notes == "half" and len(asked) < len(objects):
+            await asyncio.sleep(next(holds_s))
+
+    with faults.stopped("east"):
+        west.bodies["blobs"].lose(lost := objects[9::50])
+        links._check, world.storage.weather.hold = counting, hold_the_notes
+        failover = await operator.order(Failover("west"))
+        assert await is_verified(world, failover, 15)
+        world.storage.weather.hold = None
+        listers = {page for page, file in pages.items() if file in lost}
+        assert lines(world, "west", failover.id).keys() == {key for key, _ in lost} | listers
+    assert len(checked) == len(listers) if notes == "all" else len(listers) < len(checked) < len(pages)
+
+
+@pytest.mark.parametrize("notes", ["all", "half"])
+def test_links_that_were_noted_meanwhile_are_read_again_only_if_they_may_be_at_fault(buckets, monkeypatch, notes):
+    monkeypatch.setattr(scrubber, "_FORESEEN_AFTER_S", 0.5)
+    monkeypatch.setattr(walk, "_HURRIED_LINKS_PAGE", 315)
+    assert offences(lose_listed_files, Layout(auditors=2), notes=notes) == []

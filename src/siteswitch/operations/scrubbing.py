@@ -51,6 +51,8 @@ class Walks:
     """The walks that are under way, less those whose step has been failing for long."""
     _retried_at: list[float] = field(default_factory=list, init=False)
     """When each try that is under way began, of those others."""
+    _compared_files: dict[tuple[str, int], int] = field(default_factory=dict, init=False)
+    """By site and cell, the turn of the auditor that did. It may have noted the cell's links meanwhile."""
     _burdens: dict[object, Counter[str]] = field(default_factory=lambda: defaultdict(Counter), init=False)
 
     def total(self, of: str) -> int:
@@ -130,11 +132,15 @@ class Walks:
         name = _name(place, call)
         # A lone cell's two stores get a core each.
         turn, burdens = call.part + (call.store == "content"), self._burdens[place, call.walk, call.store]
+        if call.walk == "links":
+            turn = self._compared_files.get((place, call.part), turn)
         with contextlib.closing(Walker(self.site, place, turn, burdens)) as walker:
             while (stored := self.cursors.get(name, "at ")) != _FINISHED:
                 step = replace(call, cursor=stored.removeprefix("at "))
                 self._note(name, call, await self._step(partial(walker.ask, step)))
                 await self.after_step()
+        if (call.walk, call.store) == ("names", "blobs"):
+            self._compared_files[place, call.part] = walker.turn
         log.info("cell %d: comparison finished (%s)", call.part, name)
 
     def _note(self, name: str, call: Scrub, coverage: Coverage) -> None:

@@ -31,6 +31,11 @@ class Walker:
         """A machine has less stolen once its work has left, so the walk does not go back."""
         burdens[self._name] += 1
 
+    @property
+    def turn(self) -> int:
+        """That of the auditor which has the walk now."""
+        return self._turn + self._names.index(self._name)
+
     def close(self) -> None:
         self._burdens[self._name] -= 1
 
@@ -38,7 +43,7 @@ class Walker:
         """If the next few have all been passed over, the same one is tried anyway."""
         if step.cursor and clock.now() >= self._look_at:
             await self._look(step)
-        if able := self._auditors.able(self._turn + self._names.index(self._name)):
+        if able := self._auditors.able(self.turn):
             self._move(able[0])
         return await self._auditors.call(self._name, step, _STEP_S, (Failed,))
 

@@ -5,6 +5,7 @@ import logging
 import math
 from collections import deque
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Coroutine, Iterable
+from contextlib import aclosing
 from typing import Any, TypeVar
 
 from siteswitch.runtime.faults import FAULTS
@@ -131,7 +132,7 @@ async def each_streamed(items: AsyncIterator[T], work: Callable[[T], Awaitable[o
 
 
 async def worked_ahead(
-    items: AsyncIterator[T], work: Callable[[T], Coroutine[Any, Any, R]], ahead: int
+    items: AsyncGenerator[T], work: Callable[[T], Coroutine[Any, Any, R]], ahead: int
 ) -> AsyncGenerator[list[R]]:
     """The answers in their order, in runs of as many as are ready. Work on so many items goes on meanwhile.
 
@@ -146,9 +147,10 @@ async def worked_ahead(
         return task
 
     async def begin() -> None:
-        async for item in items:
-            begun.append(spawn(work(item)))
-            await changed.until(lambda: len(begun) < ahead, math.inf)
+        async with aclosing(items):
+            async for item in items:
+                begun.append(spawn(work(item)))
+                await changed.until(lambda: len(begun) < ahead, math.inf)
 
     beginning = spawn(begin())
     try:

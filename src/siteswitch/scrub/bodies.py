@@ -10,7 +10,7 @@ import contextlib
 import dataclasses
 import logging
 from collections import deque
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
 
 from msgspec import json
@@ -23,7 +23,7 @@ from siteswitch.runtime.batcher import batches
 from siteswitch.runtime.faults import FAULTS
 from siteswitch.runtime.limiter import Priority
 from siteswitch.runtime.retry import Headway
-from siteswitch.runtime.tasks import each_streamed, together
+from siteswitch.runtime.tasks import each_streamed, together, worked_ahead
 from siteswitch.scrub.by_rows import Terms, sorted_runs
 from siteswitch.scrub.compare import RANGES, Doubts, Progress, Sampler, expected
 from siteswitch.scrub.listing import can_follow_rows, has_stamps, take_inventory
@@ -37,6 +37,8 @@ _READING = "reading "
 """Begins the cursor of a comparison whose sample has failed."""
 _AFTER = "after "
 """Begins that of one which follows the rows."""
+_SAMPLED_AHEAD = 3
+"""Runs of pages. One slow read then holds up neither the others nor the listing."""
 _SAMPLED_TOGETHER, _SAMPLES_AT_ONCE = 4, 12
 _READ_PAGE = 500
 _PAGES_AT_ONCE, _FORESEEN_AT_ONCE = 3, 6
@@ -141,14 +143,16 @@ class _Pass:
         self.keys, self.believed = 0, True
         """Whether the listing can still be believed."""
 
-    async def _confirm(self, doubts: Doubts) -> None:
+    async def _suspects(self, picked: list[Outline]) -> list[Outline]:
+        """Of a sample, those that are still to be read."""
+        with self._job.waiting_for("the sample"):
+            return await self._headway.step(self._read_sample, picked) if self._job.is_hurried else picked
+
+    async def _confirm(self, doubts: Doubts, suspects: list[Outline]) -> None:
         self._count(doubts.names, doubts.sizes, doubts.stamps)
         self._job.compared.update(stamping=doubts.stamping)
-        with self._job.waiting_for("the sample"):
-            unsound = await self._headway.step(self._read_sample, doubts.picked) if self._job.is_hurried else None
         with self._job.waiting_for("confirming"):
-            picked = doubts.picked if unsound is None else unsound
-            await self._headway.step(self._check, picked, doubts.absent, doubts.changed)
+            await self._headway.step(self._check, suspects, doubts.absent, doubts.changed)
 
     async def _read_sample(self, picked: list[Outline]) -> list[Outline]:
         """Those that were not read whole. A hurried sample is a small and steady load, so it does not take turns
@@ -252,7 +256,7 @@ class _Round(_Pass):
         same, changed, absent = self._inventory.sort(outlines)
         picked = self._sample_again(foreseen, same) if foreseen else self._progress.sampler.pick(same)
         self._progress.note(doubts := Doubts(), picked, (same, changed, absent))
-        await self._confirm(doubts)
+        await self._confirm(doubts, await self._suspects(picked))
 
     def _sample_again(self, page: _Foreseen, same: list[Outline]) -> list[Outline]:
         """Only a body that is listed as it was can show that the listing lies. Others take the place of the rest."""
@@ -273,17 +277,29 @@ class _ByRows(_Pass):
         pace = Pace(job.busy, len(site.stores.cells), site=site)
         terms = Terms(job.cell.index, self._store, job.horizon, job.page_size, self._progress)
         place = site.config.site(site.name) if site.reconnect else None
-        async with contextlib.aclosing(sorted_runs(job.cell.rows, job.cell.bodies[self._store], terms, place)) as runs:
-            async for run in runs:
-                await self._confirm(run.doubts)
-                job.account = run.account
-                for what, seconds in run.waited.items():
-                    job.waited[what] += seconds
-                yield _AFTER + json.encode(run.progress).decode() if self.believed else _READING, run.doubts.names
-                if not self.believed:
-                    return
-                with job.waiting_for("its pace"):
-                    await pace.rest(run.doubts.names)
+        runs = sorted_runs(job.cell.rows, job.cell.bodies[self._store], terms, place)
+
+        async def paced() -> AsyncGenerator[tuple[Doubts, str]]:
+            async with contextlib.aclosing(runs):
+                async for run in runs:
+                    job.account = run.account
+                    for what, seconds in run.waited.items():
+                        job.waited[what] += seconds
+                    yield run.doubts, _AFTER + json.encode(run.progress).decode()
+                    with job.waiting_for("its pace"):
+                        await pace.rest(run.doubts.names)
+                    await job.until_heeded()
+
+        async def sample(run: tuple[Doubts, str]) -> tuple[Doubts, list[Outline], str]:
+            return run[0], await self._suspects(run[0].picked), run[1]
+
+        async with contextlib.aclosing(worked_ahead(paced(), sample, _SAMPLED_AHEAD)) as sampled:
+            async for ready in sampled:
+                for doubts, suspects, cursor in ready:
+                    await self._confirm(doubts, suspects)
+                    yield cursor if self.believed else _READING, doubts.names
+                    if not self.believed:
+                        return
 
 
 async def compare_names(job: Job, store: BodyStore, cursor: str, on_damage: OnDamage) -> Walk:

@@ -14,7 +14,7 @@ import pickle
 import socket
 import sys
 from collections import defaultdict
-from collections.abc import AsyncGenerator, AsyncIterator, Sequence
+from collections.abc import AsyncGenerator, Sequence
 
 import uvloop
 from msgspec import Struct, msgpack
@@ -83,7 +83,7 @@ class _Sorter:
                         doubts = Doubts()
                 asked_at = clock.now()
 
-    async def _pages(self) -> AsyncIterator[tuple[Key, Sequence[Outline]]]:
+    async def _pages(self) -> AsyncGenerator[tuple[Key, Sequence[Outline]]]:
         terms, after, headway, read = self._terms, self._terms.progress.after, Headway(), 0
         while read < self._most_rows:
             began, size = clock.now(), _READ_TOGETHER * terms.page_size

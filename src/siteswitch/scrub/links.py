@@ -1,6 +1,6 @@
 """Finds the rows that cannot be served for want of a key that they list. It may be in any cell."""
 
-from collections.abc import AsyncIterator
+from collections.abc import Sequence
 from contextlib import aclosing
 
 from msgspec.structs import replace
@@ -11,37 +11,42 @@ from siteswitch.protocol.journal import STORES
 from siteswitch.protocol.keys import Head, Key
 from siteswitch.protocol.links import unmet, until
 from siteswitch.replication.evict import evict_if_possible
+from siteswitch.runtime.batcher import batches
 from siteswitch.runtime.retry import Headway
 from siteswitch.runtime.tasks import worked_ahead
-from siteswitch.scrub.walk import Job, Walk, cursor_of, key_of
+from siteswitch.scrub.foreseen_links import ForeseenLinks
+from siteswitch.scrub.walk import Job, Walk, cursor_of, key_of, linking
 from siteswitch.site.links import faults, judge_links
 from siteswitch.stores.damage import record_damage
 
-_HURRIED_PAGE = 10_000
-"""Each page costs two calls to every shard that it lists a key of."""
 _HURRIED_AT_ONCE = 4
-"""Each waits for the slowest of those shards."""
+"""Pages. Each waits for the slowest of the shards that it lists a key of."""
 
 
-async def check_links(job: Job, cursor: str) -> Walk:
+async def check_links(job: Job, cursor: str, foreseen: ForeseenLinks | None = None) -> Walk:
     """It runs once every cell's bodies have been compared, and takes their findings for what is missing."""
-    size, headway = _HURRIED_PAGE if job.is_hurried else job.page_size, Headway()
+    after, headway = key_of(cursor), Headway()
 
-    async def read(after: Key | None) -> AsyncIterator[tuple[Key, list[Head]]]:
-        while True:
-            with job.waiting_for("rows"):
-                after, heads = await headway.step(job.cell.rows.linking, after, size)
-            if not after:
-                return
-            yield after, [head for head in heads if head.version <= job.horizon]
+    async def check_keys(keys: Sequence[Key]) -> None:
+        heads = (await job.cell.rows.heads(keys))[1].values()
+        if linked := [head for head in heads if head.links and head.version <= job.horizon]:
+            await _check(job, linked)
+
+    if foreseen and not cursor:
+        with job.waiting_for("the reports"):
+            after, rows, suspects = await headway.step(foreseen.suspects)
+        for keys in batches(sorted(suspects), job.page_size):
+            await headway.step(check_keys, keys)
+        job.account = f"; {rows} had been noted beforehand, and {len(suspects)} keys were suspect"
+        if after:
+            yield cursor_of(after), rows
 
     async def check(page: tuple[Key, list[Head]]) -> tuple[str, int]:
         if page[1]:
             await _check(job, page[1])
         return cursor_of(page[0]), len(page[1])
 
-    at_once = 1 if job.audit else _HURRIED_AT_ONCE
-    async with aclosing(worked_ahead(read(key_of(cursor)), check, at_once)) as runs:
+    async with aclosing(worked_ahead(linking(job, after), check, 1 if job.audit else _HURRIED_AT_ONCE)) as runs:
         async for run in runs:
             yield run[-1][0], sum(keys for _, keys in run)
 

@@ -39,11 +39,12 @@ class Running:
         """What it takes for granted. Its owner replaces it if that changes."""
         self.is_spent = False
         """It has ended, and has said so."""
-        self._job, self._call, self._began = job, call, clock.now()
+        self._job, self._call, self.began = job, call, clock.now()
         self._reached = Coverage(call.cursor, 0, {}, 0)
         """All that it had done when it gave its last cursor. What it has done beyond that may be done again."""
         self._given = {call.cursor: self._reached}
         self._moved, self._callers, self._asked_at = Signal(), 0, clock.now()
+        job.until_heeded = self._until_heeded
         self.task = job.site.tasks.spawn(first_to_end([self._take(walk), self._watch()]))
         self.task.add_done_callback(lambda _: self._moved.notify())
 
@@ -73,10 +74,13 @@ class Running:
             async for cursor, keys in walk:
                 self._reached = self._job.coverage(cursor, self._reached.keys + keys)
                 self._moved.notify()
-                await self._moved.until(lambda: self._is_wanted(_UNHEEDED_S), math.inf)
+                await self._until_heeded()
         self._reached = self._job.coverage(None, self._reached.keys)
         if self._call.walk != "unstamped" or self._reached.keys:
             self._log("took")
+
+    async def _until_heeded(self) -> None:
+        await self._moved.until(lambda: self._is_wanted(_UNHEEDED_S), math.inf)
 
     def _is_wanted(self, within_s: float) -> bool:
         return bool(self._callers) or clock.now() < self._asked_at + within_s
@@ -90,7 +94,7 @@ class Running:
                 self._log("has so far taken")
 
     def _log(self, verb: str) -> None:
-        job, call, seconds = self._job, self._call, max(clock.now() - self._began, 1e-3)
+        job, call, seconds = self._job, self._call, max(clock.now() - self.began, 1e-3)
         what = _WHAT[call.store] if call.store and call.walk == "names" else _WHAT.get(call.walk, call.walk)
         waits = ", ".join(f"{name} {waited_s:.1f} s" for name, waited_s in job.waited.items())
         log.info(

@@ -8,7 +8,9 @@ keeps their cursors.
 
 import asyncio
 import contextlib
+import dataclasses
 import math
+from collections import defaultdict
 from collections.abc import AsyncIterator, Mapping
 
 from msgspec import Struct, json
@@ -29,6 +31,7 @@ from siteswitch.runtime.tasks import together
 from siteswitch.scrub.bodies import compare_names, examine, judged, read_all, read_unstamped
 from siteswitch.scrub.caches import check_cache
 from siteswitch.scrub.compare import period_s
+from siteswitch.scrub.foreseen_links import ForeseenLinks
 from siteswitch.scrub.links import check_links
 from siteswitch.scrub.listing import Listings
 from siteswitch.scrub.mend import mend
@@ -60,6 +63,8 @@ _RESTING_LARGEST_BYTES = 4 << 20
 """A larger body would hold up the slow walk for minutes. Listings cover it, and an audit reads it."""
 _BOOKMARK_S = 30.0
 _OVERTAKEN_S = 5.0
+_FORESEEN_AFTER_S, _FORESEEN_FOR_S = 20.0, 1800.0
+"""A cell whose files take longer than the first has its links noted meanwhile. The notes are kept for the second."""
 _KEYS_PER_S = 5_000
 """For the walks that nobody waits for: through all bodies once a sample has failed, and through the strays, which go
 twenty times slower at a large site."""
@@ -83,6 +88,7 @@ class Scrubber:
         self.mender = Mender(site)
         self._rests_until: dict[tuple[int, BodyStore], float] = {}
         self._running: dict[tuple[object, ...], Running] = {}
+        self._foreseen: dict[tuple[int, str, Version], ForeseenLinks] = {}
 
     async def handle(self, call: Suspect | Listing | Scrub) -> list[Key] | tuple[int, list[bytearray]] | Coverage:
         if isinstance(call, Listing):
@@ -112,10 +118,18 @@ class Scrubber:
         rolled_back = self._site.journal.state.sites[self._site.name].rolled_back
         terms = astuple(replace(call, cursor=""))
         running, believed = self._running.get(terms), (rolled_back, dict(owed))
+        of = call.part, call.operation, call.horizon
         if not (running and running.basis == believed and running.goes_on_from(call.cursor)):
             if running:
                 running.task.cancel()
-            running = self._running[terms] = Running(job, call, _walk(job, call), believed)
+            foreseen = self._foreseen.get(of) if call.walk == "links" else None
+            walk = _walk(job, call, foreseen if foreseen and foreseen.basis == believed else None)
+            running = self._running[terms] = Running(job, call, walk, believed)
+        # Once the other site is back, what is missing is mended, and the links need no walk.
+        is_long = (call.walk, call.store) == ("names", "blobs") and clock.now() > running.began + _FORESEEN_AFTER_S
+        if is_long and of not in self._foreseen and not job.with_peer:
+            self._foreseen[of] = ForeseenLinks(dataclasses.replace(job, waited=defaultdict(float)), believed)
+            asyncio.get_running_loop().call_later(_FORESEEN_FOR_S, self._foreseen.pop, of, None)
         try:
             return await running.step(call.cursor)
         finally:
@@ -248,12 +262,12 @@ def _size(head: Head) -> int:
     return head.body.size if head.body else 0
 
 
-def _walk(job: Job, call: Scrub) -> Walk:
+def _walk(job: Job, call: Scrub, foreseen: ForeseenLinks | None = None) -> Walk:
     match call.walk, call.store:
         case "rows", _:
             return compare_rows(job, call.cursor)
         case "links", _:
-            return check_links(job, call.cursor)
+            return check_links(job, call.cursor, foreseen)
         case "cache", _:
             return check_cache(job, call.part, call.cursor)
     assert call.store

@@ -7,9 +7,10 @@ the cursor, and go on in another process. So every page is safe to do twice.
 import asyncio
 import math
 from collections import Counter, defaultdict
-from collections.abc import AsyncGenerator, AsyncIterator, Iterator, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from contextlib import aclosing, contextmanager
 from dataclasses import dataclass, field
+from functools import partial
 
 from msgspec import json
 
@@ -35,6 +36,8 @@ Walk = AsyncGenerator[tuple[str | None, int]]
 """After each page, the cursor that resumes behind it, and how many keys it had. The last cursor may be None."""
 
 _PAGE, _MOST_PASSED_OVER = 2_500, 20_000
+_HURRIED_LINKS_PAGE = 10_000
+"""Each page costs two calls to every shard that it lists a key of."""
 STEP_S = 1.0
 _AT = "at "
 
@@ -64,6 +67,8 @@ class Job:
     compared: Counter[str] = field(default_factory=Counter)
     waited: dict[str, float] = field(default_factory=lambda: defaultdict(float))
     """Seconds, by what it waited for. Several waits may go side by side."""
+    until_heeded: Callable[[], Awaitable[object]] = field(default_factory=lambda: partial(asyncio.sleep, 0))
+    """A walk awaits it before it works further ahead. It holds while no controller asks about the walk."""
     account: str = ""
     """For the end of its line in the log."""
 
@@ -185,6 +190,17 @@ async def outlined(
             return
         size = min(2 * size, _MOST_PASSED_OVER) if job.is_hurried and not outlines else job.page_size
         yield after, [outline for outline in outlines if outline[1] <= job.horizon]
+
+
+async def linking(job: Job, after: Key | None) -> AsyncGenerator[tuple[Key, list[Head]]]:
+    """Each page's last key, and those of its heads that list other keys."""
+    size, headway = _HURRIED_LINKS_PAGE if job.is_hurried else job.page_size, Headway()
+    while True:
+        with job.waiting_for("rows"):
+            after, heads = await headway.step(job.cell.rows.linking, after, size)
+        if not after:
+            return
+        yield after, [head for head in heads if head.version <= job.horizon]
 
 
 async def heads_of(job: Job, outlines: Sequence[Outline]) -> list[Head]:
