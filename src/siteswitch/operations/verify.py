@@ -29,7 +29,6 @@ from siteswitch.site import Site
 
 _ADMITTED_S = 3.0
 _SAVED_S = 0.5
-_UNVERIFIED = "unverified"
 
 
 async def verify_failovers(site: Site, repairing: asyncio.Lock) -> None:
@@ -86,14 +85,9 @@ async def as_it_stands(site: Site, failover: Operation) -> Operation:
             if doubt:
                 _reopen(failover := replace(failover), f"{site.name}'s database {doubt}")
     if isinstance(failover.order, Failover) and not failover.stores_verified and failover.order.to in site.config.sites:
-        shards = sorted(_find_unverified(site, failover.order.to, failover))
-        failover = replace(failover, resume=failover.resume | {_UNVERIFIED: " ".join(map(str, shards))})
+        shards = _find_unverified(site, failover.order.to, failover)
+        (failover := replace(failover)).name_unverified(shards)
     return failover
-
-
-def unverified_shards(report: Operation) -> list[int]:
-    """Of what `as_it_stands` gives."""
-    return list(map(int, report.resume.get(_UNVERIFIED, "").split()))
 
 
 def _find_unverified(site: Site, place: str, failover: Operation) -> set[int]:

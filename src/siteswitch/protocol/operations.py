@@ -316,6 +316,14 @@ class Operation(Struct):
     def leave_unchecked(self, shards: Iterable[int]) -> None:
         self.resume["unchecked"] = " ".join(map(str, sorted(shards)))
 
+    @property
+    def unverified(self) -> list[int]:
+        """The shards that a failover's comparison of the stores has yet to finish. Only a report's copy has them."""
+        return list(map(int, self.resume.get("unverified", "").split()))
+
+    def name_unverified(self, shards: Iterable[int]) -> None:
+        self.resume = self.resume | {"unverified": " ".join(map(str, sorted(shards)))}  # Copies share the old one.
+
     def has_step(self, name: str) -> bool:
         return any(step.name == name for step in self.steps)
 
