@@ -2,12 +2,13 @@
 
 import asyncio
 import math
+from types import SimpleNamespace
 
 import pytest
 from test_vanished_bodies import is_verified, lines, many, no_walk, offences, written
 
-from siteswitch.operations import verify
 from siteswitch.operations.scrubbing import Walks
+from siteswitch.operations.walkers import Walker, Walkers
 from siteswitch.payload import Payload
 from siteswitch.protocol.cases import DAMAGE
 from siteswitch.protocol.keys import key_hash
@@ -150,7 +151,7 @@ def test_a_slow_auditors_part_of_a_shared_store_is_listed_by_others(monkeypatch,
 
 async def unverified_shards(world, failover):
     desk = world.services["west-controller-0"]
-    return verify.unverified_shards((await world.ask("west-controller-0", desk.report(failover.id), 10))[0])
+    return (await world.ask("west-controller-0", desk.report(failover.id), 10))[0].unverified
 
 
 async def fail_beside_a_slow_cell(world, clients, faults, operator):
@@ -297,3 +298,27 @@ def test_links_that_were_noted_meanwhile_are_read_again_only_if_they_may_be_at_f
     monkeypatch.setattr(scrubber, "_FORESEEN_AFTER_S", 0.5)
     monkeypatch.setattr(walk, "_HURRIED_LINKS_PAGE", 315)
     assert offences(lose_listed_files, Layout(auditors=2), notes=notes) == []
+
+
+async def share_out(world, clients, faults, operator):
+    """Auditors 0 and 1 are starved until their walks have left, and 2 then ends its own."""
+    site, starved = world.services["west-controller-0"]._site, {"west-auditor-0", "west-auditor-1"}
+    site = SimpleNamespace(config=site.config, auditors=site.auditors, journal=SimpleNamespace())
+    site.journal.ask = lambda call, timeout_s, nodes: asyncio.sleep(0, {name: name not in starved for name in nodes})
+    among = Walkers()
+    walkers = [Walker(site, "west", turn, among) for turn in range(5)]
+
+    async def turns():
+        for walker in walkers:
+            await walker._look(SimpleNamespace(part=0, walk="names"))
+        return [walker.turn % 5 for walker in walkers]
+
+    assert await turns() == [2, 3, 2, 3, 4]
+    starved.clear()
+    assert await turns() == [2, 3, 2, 3, 4]
+    walkers.pop().close()
+    assert await turns() == [4, 3, 2, 3]
+
+
+def test_walks_spread_over_the_healthy_auditors_and_none_goes_back_to_a_starved_one():
+    assert offences(share_out, Layout(auditors=5)) == []

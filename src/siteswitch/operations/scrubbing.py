@@ -12,7 +12,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from siteswitch.guard.errors import WrongSite
-from siteswitch.operations.walkers import Walker
+from siteswitch.operations.walkers import Walker, Walkers
 from siteswitch.protocol.cases import DAMAGE
 from siteswitch.protocol.messages.scrubbing import Coverage, Scrub, WalkName
 from siteswitch.protocol.transactions import is_row
@@ -53,7 +53,7 @@ class Walks:
     """When each try that is under way began, of those others."""
     _compared_files: dict[tuple[str, int], int] = field(default_factory=dict, init=False)
     """By site and cell, the turn of the auditor that did. It may have noted the cell's links meanwhile."""
-    _burdens: dict[object, Counter[str]] = field(default_factory=lambda: defaultdict(Counter), init=False)
+    _walkers: dict[object, Walkers] = field(default_factory=lambda: defaultdict(Walkers), init=False)
 
     def total(self, of: str) -> int:
         """How many bodies were `unread`, or were compared in one of the ways in `Coverage`, under any controller."""
@@ -131,10 +131,10 @@ class Walks:
     async def _take_steps(self, place: str, call: Scrub) -> None:
         name = _name(place, call)
         # A lone cell's two stores get a core each.
-        turn, burdens = call.part + (call.store == "content"), self._burdens[place, call.walk, call.store]
+        turn, among = call.part + (call.store == "content"), self._walkers[place, call.walk, call.store]
         if call.walk == "links":
             turn = self._compared_files.get((place, call.part), turn)
-        with contextlib.closing(Walker(self.site, place, turn, burdens)) as walker:
+        with contextlib.closing(Walker(self.site, place, turn, among)) as walker:
             while (stored := self.cursors.get(name, "at ")) != _FINISHED:
                 step = replace(call, cursor=stored.removeprefix("at "))
                 self._note(name, call, await self._step(partial(walker.ask, step)))

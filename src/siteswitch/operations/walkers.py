@@ -6,6 +6,7 @@ that has another cell's walk too while some auditor has none. Each move costs th
 
 import logging
 from collections import Counter
+from dataclasses import dataclass, field
 
 from siteswitch.network.calls import Failed
 from siteswitch.protocol.messages.auditors import IsHealthy
@@ -18,18 +19,25 @@ log = logging.getLogger(__name__)
 _STEP_S = 24 * 3600.0
 """A listing is one step, and takes minutes. The network itself notices an auditor that has died."""
 _FIRST_LOOK_S, _LOOK_S, _ANSWER_S = 5.0, 15.0, 1.0
-_OTHERS_ASKED = 4
+
+
+@dataclass
+class Walkers:
+    """What the walks of one kind share."""
+
+    burdens: Counter[str] = field(default_factory=Counter)
+    """How many of them each auditor has."""
+    starved: set[str] = field(default_factory=set)
+    """A machine has less stolen once its work has left, so none goes back to it."""
 
 
 class Walker:
-    def __init__(self, site: Site, place: str, turn: int, burdens: Counter[str]) -> None:
-        """`burdens` is how many walks like this one each auditor has. They share it."""
-        self._site, self._auditors, self._turn, self._burdens = site, site.auditors[place], turn, burdens
+    def __init__(self, site: Site, place: str, turn: int, among: Walkers) -> None:
+        self._site, self._auditors, self._turn = site, site.auditors[place], turn
+        self._burdens, self._starved = among.burdens, among.starved
         self._names = in_turn(site.config, place, turn)
         self._name, self._look_at = self._names[0], clock.now() + _FIRST_LOOK_S
-        self._starved = set[str]()
-        """A machine has less stolen once its work has left, so the walk does not go back."""
-        burdens[self._name] += 1
+        self._burdens[self._name] += 1
 
     @property
     def turn(self) -> int:
@@ -48,17 +56,17 @@ class Walker:
         return await self._auditors.call(self._name, step, _STEP_S, (Failed,))
 
     async def _look(self, step: Scrub) -> None:
-        burden, own = self._burdens.__getitem__, self._name
-        others = sorted((name for name in self._names if name not in (own, *self._starved)), key=burden)[:_OTHERS_ASKED]
-        healthy = await self._site.journal.ask(IsHealthy(), _ANSWER_S, nodes=[own, *others]) if others else {}
+        ask, burden, own = self._site.journal.ask, self._burdens.__getitem__, self._name
+        is_starved = (await ask(IsHealthy(), _ANSWER_S, nodes=[own])).get(own) is False
+        others = [name for name in self._names if name != own and name not in self._starved]
+        healthy = await ask(IsHealthy(), _ANSWER_S, nodes=others) if others and (is_starved or burden(own) > 1) else {}
         self._look_at = clock.now() + _LOOK_S
-        if best := min(filter(healthy.get, others), key=burden, default=None):
-            is_starved = healthy.get(own) is False and burden(best) <= burden(own)
-            if is_starved or burden(best) + 1 < burden(own):
-                why = "starved" if is_starved else "busy"
-                log.info("cell %d: %s is %s, so %s takes over its walk (%s)", step.part, own, why, best, step.walk)
-                self._starved.update([own] * is_starved)
-                self._move(best)
+        best = min(filter(healthy.get, others), key=burden, default=None)
+        if best and (burden(best) <= burden(own) if is_starved else burden(best) + 1 < burden(own)):
+            why = "starved" if is_starved else "busy"
+            log.info("cell %d: %s is %s, so %s takes over its walk (%s)", step.part, own, why, best, step.walk)
+            self._starved.update([own] * is_starved)
+            self._move(best)
 
     def _move(self, name: str) -> None:
         self._burdens[self._name] -= 1
