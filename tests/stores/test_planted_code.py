@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import re
 
 import asyncpg
 import pytest
@@ -327,3 +328,27 @@ async def test_a_schema_that_another_role_has_made_is_not_taken_for_the_harness_
         with pytest.raises(StoreError, match=f"{schema} belongs to the role shop"):
             await install()
     assert as_harness(shop) == []
+
+
+@pytest.mark.parametrize("major", ["16", "17", "18"])
+async def test_no_function_of_the_harness_s_can_be_compiled_with_a_caller_s_types(open_shop, major):
+    """A validator compiles a function under its caller's search path, and the session keeps that for later calls."""
+    shop = await open_shop(major)
+    await shop.run(planted("temporary_type_f", "type") + "CREATE TABLE t (id serial PRIMARY KEY)")
+    await shop.adopt("t")
+    owner = await shop.connect()
+    await owner.execute(SHADOWS + "SET search_path = public, siteswitch_tables, siteswitch")
+    callable_ = """SELECT oid FROM pg_proc WHERE pronamespace = 'siteswitch_tables'::regnamespace
+                   AND has_function_privilege(oid, 'EXECUTE')"""
+    for (function,) in await owner.fetch(callable_):
+        with contextlib.suppress(asyncpg.PostgresError):
+            await owner.execute(f"SELECT plpgsql_validator({function})")
+    await owner.execute("BEGIN; INSERT INTO t DEFAULT VALUES")
+    await shop.read_for_commit(owner)
+    await owner.execute("SELECT siteswitch_tables.vet_locks(), siteswitch_tables.vet_rows()")
+    assert as_harness(shop) == []
+    sources = await owner.fetch(callable_.replace("oid FROM", "prosrc FROM"))
+    blocks = re.findall(r"DECLARE(.*?)BEGIN", "".join(source for (source,) in sources), re.DOTALL)
+    declared = set(re.findall(r"(?:\A|;)(?:\s|--.*)*\w+ (?:constant )?([\w.]+)", ";".join(blocks)))
+    assert "pg_catalog.text" in declared
+    assert {name for name in declared if "." not in name} <= {"bigint", "boolean", "integer"}  # These are keywords.

@@ -36,9 +36,9 @@ CREATE VIEW new_rows AS SELECT WHERE refuse_strange_trigger();
 -- Anyone can make a trigger that calls it, and give its transition tables any names. So it names each table with its schema.
 CREATE FUNCTION capture() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
 DECLARE
-    naming text;
+    naming pg_catalog.text;
     noted bigint := 1;
-    size jsonb;
+    size pg_catalog.jsonb;
 BEGIN
     IF EXISTS (SELECT FROM siteswitch_tables.pending WHERE xid = pg_current_xact_id_if_assigned() AND what = 'fitting' AND kind = TG_ARGV[0]) THEN
         RETURN NULL;

@@ -64,9 +64,9 @@ END $$;
 -- only the caller's rights, and the harness's own sessions, which set no constraint by name, do without it.
 CREATE FUNCTION probe_twins() RETURNS void LANGUAGE plpgsql WITH SETTINGS AS $$
 DECLARE
-    twins record;
-    modes jsonb := '{}';
-    fired jsonb;
+    twins pg_catalog.record;
+    modes pg_catalog.jsonb := '{}';
+    fired pg_catalog.jsonb;
 BEGIN
     FOR twins IN
         SELECT c.oid, nspname, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
@@ -144,7 +144,7 @@ END $$;
 -- If the guard has prepared this round, it defers every constraint, and returns what `prepare_round` found.
 CREATE FUNCTION take_round(which text) RETURNS text LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
 DECLARE
-    deferring text;
+    deferring pg_catalog.text;
 BEGIN
     IF is_read_only() OR which NOT IN ('round', 'probe') THEN
         RETURN NULL;

@@ -1,5 +1,8 @@
 -- What the application's sessions may call. The installer revokes all the rest. No role gains anything by these: each
 -- tells only of the caller's own transaction, or checks who calls. Anyone can SET a setting, so none is taken as evidence.
+--
+-- Whoever may call a function can also have it compiled under a search path of their own, by `plpgsql_validator`, and the
+-- session keeps the types that were found then. So each of these names its variables' types with their schemas.
 
 GRANT USAGE ON SCHEMA siteswitch_tables TO PUBLIC;
 -- For the caller's own transaction. An owner needs `capture` to restore a table from a dump.

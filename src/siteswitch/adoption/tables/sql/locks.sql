@@ -50,7 +50,7 @@ END $$;
 -- True if the session must end, since it holds an advisory lock. It may have had that from before a move.
 CREATE FUNCTION vet_locks() RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
 DECLARE
-    claimed text;
+    claimed pg_catalog.text;
 BEGIN
     IF (SELECT writable FROM fence) OR NOT EXISTS (SELECT FROM adopted WHERE enforced AND relation IS NOT NULL) THEN
         RETURN false;

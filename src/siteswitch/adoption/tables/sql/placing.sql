@@ -44,8 +44,8 @@ END $$;
 CREATE FUNCTION under_settings(statement text, names text[], carried jsonb[]) RETURNS TABLE (name text, image jsonb)
 LANGUAGE plpgsql AS $$
 DECLARE
-    part record;
-    earlier jsonb;
+    part pg_catalog.record;
+    earlier pg_catalog.jsonb;
 BEGIN
     FOR part IN
         SELECT r.settings, array_agg(r.name) AS names, array_agg(r.image) AS images

@@ -186,7 +186,7 @@ CREATE FUNCTION written_since(tables text[], first_run bigint, next_epoch bigint
 SECURITY DEFINER WITH SETTINGS AS $$
 DECLARE
     restored bigint := (SELECT owed FROM store_states WHERE store = 'rows' AND owed > first_run);
-    migrated int8multirange := writers_epochs(first_run);
+    migrated pg_catalog.int8multirange := writers_epochs(first_run);
 BEGIN
     PERFORM expect_owner();
     RETURN QUERY SELECT CASE WHEN NOT sees_every_row('table:' || name) THEN 'some in ' || name ELSE

@@ -129,10 +129,10 @@ END $$;
 CREATE FUNCTION add_revisions(first bigint, parts integer, proof bigint) RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER
 WITH SETTINGS AS $$
 DECLARE
-    usual text[] := swap_settings('{{siteswitch.committing, on}}');
-    arrivals revisions[];
-    kinds text[];
-    removed text[];
+    usual pg_catalog.text[] := swap_settings('{{siteswitch.committing, on}}');
+    arrivals siteswitch.revisions[];
+    kinds pg_catalog.text[];
+    removed pg_catalog.text[];
 BEGIN
     PERFORM expect_seal(first, proof);
     SELECT array_agg(ROW(first + n - 1, key_of(kind, name), data = '', false, NULL, NULL, NULL, '\x90', data, NULL, NULL,

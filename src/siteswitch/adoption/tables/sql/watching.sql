@@ -185,10 +185,10 @@ END $$;
 CREATE FUNCTION vet_commit(OUT refusal text, OUT unverified text, OUT deletes boolean, OUT numbers text)
 LANGUAGE plpgsql SECURITY DEFINER WITH SETTINGS AS $$
 DECLARE
-    written regclass[];
-    altered regclass[];
-    emptiable regclass[];
-    touched oid[];
+    written pg_catalog.regclass[];
+    altered pg_catalog.regclass[];
+    emptiable pg_catalog.regclass[];
+    touched pg_catalog.oid[];
     defines boolean;
 BEGIN
     SELECT array_agg(relation) FILTER (WHERE mode = 'RowExclusiveLock'),
