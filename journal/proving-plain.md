@@ -44,7 +44,7 @@ The read's check does the same work as before, so that difference is noise.
 ## Separating the roles
 
 An independent check of this design found [one more hole](bugs/range-function-ran-as-the-harness.md) within the hour. A list of what is safe fails less often than a list of what is not, but it still fails open when it is wrong.
-So PostgreSQL itself should enforce the line. None of the following is built.
+So PostgreSQL itself should enforce the line. None of the following is built. [Deputies](deputies.md) are a simpler form of it, which is built and has not shipped.
 
 **The rule.** Calls go only from the weaker role to the stronger. No statement that runs with the harness's rights names a relation or a type of the application's.
 

@@ -194,6 +194,9 @@ BEGIN
         owner := coalesce((SELECT relowner FROM pg_class WHERE oid = relations[2] AND CASE
                            WHEN NOT pg_has_role(relowner, current_user, 'MEMBER') THEN reading_runs_code(oid) END), owner);
     END IF;
+    IF runs_code THEN
+        PERFORM expect_no_temporary_stranger(of, owner) FROM unnest(relations) of;
+    END IF;
     IF runs_code AND settings IS NOT NULL THEN
         settings := settings || jsonb_build_object('search_path', search_path_of(
             relations[1], triggers_too => NOT only_reads AND current_setting('session_replication_role') <> 'replica'));

@@ -49,3 +49,34 @@ BEGIN
     END IF;
     RETURN array_to_string(closed::regnamespace[]::text[] || 'pg_temp'::text, ', ');
 END $$;
+
+-- A session's temporary schema comes first for any function whose own path does not name it, and a function that the session has
+-- compiled keeps the types that it found there. So a table's code is not run as its owner beside another role's temporary type,
+-- or a temporary relation that has a cast or another's name.
+CREATE FUNCTION expect_no_temporary_stranger(of regclass, owner regrole) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    stranger regtype;
+BEGIN
+    IF pg_my_temp_schema() = 0 THEN
+        RETURN;
+    END IF;
+    SELECT y.oid INTO stranger
+    FROM pg_depend, LATERAL (SELECT * FROM pg_type WHERE oid = CASE classid
+        WHEN 'pg_type'::regclass THEN objid WHEN 'pg_class'::regclass THEN (SELECT reltype FROM pg_class WHERE oid = objid) END OFFSET 0) y
+    WHERE (refclassid, refobjid) = ('pg_namespace'::regclass, pg_my_temp_schema()) AND NOT pg_has_role(typowner, owner::oid, 'MEMBER') AND (
+        classid = 'pg_type'::regclass
+        OR EXISTS (SELECT FROM pg_type WHERE typname = y.typname AND NOT pg_is_other_temp_schema(typnamespace) AND oid <> y.oid OFFSET 0)
+        OR EXISTS (SELECT FROM pg_depend c WHERE (c.refclassid, c.classid) = ('pg_type'::regclass, 'pg_cast'::regclass)
+                   AND c.refobjid IN (y.oid, y.typarray) OFFSET 0))
+    LIMIT 1;
+    IF FOUND AND (
+        EXISTS (SELECT FROM pg_depend part JOIN pg_depend used USING (classid, objid)
+                WHERE (part.refclassid, part.refobjid) = ('pg_class'::regclass, of) AND classid <> 'pg_trigger'::regclass
+                  AND used.refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass, 'pg_type'::regclass))
+        OR EXISTS (SELECT FROM pg_attribute JOIN pg_type y ON y.oid = atttypid WHERE attrelid = of AND y.oid >= 16384 AND typtype <> 'e'))
+    THEN
+        RAISE insufficient_privilege USING
+            MESSAGE = format('siteswitch does not run the functions of %s as its owner while this session has the temporary %s', of, stranger),
+            HINT = 'Drop it before the commit. A temporary table or view only needs a name that no other has.';
+    END IF;
+END $$;
