@@ -1,5 +1,7 @@
 # A cursor for a cell's comparison
 
+Stretches have since given way to [a walk that runs by itself](comparing-in-five-minutes.md). The cursor is still the one described here.
+
 ## The problem
 
 [At the full size](full-size/third-climb.md#the-full-size) one cell's auditor lost power 745 s into its listing, and the next began again from nothing. The comparison took 22 minutes against a target of 5.

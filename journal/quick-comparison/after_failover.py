@@ -55,14 +55,14 @@ def show_reads(title, start, end):
 lab = Lab(sys.argv[1])
 options, began_at = lab.folder.plan.options, time.time()
 planted = [*map(seed.file_name, [1, options.pages - 1, options.media // 2, options.media - 2, options.media - 1])]
-for object_ in planted:
-    obstore.delete(Backdoor(lab.info(), "west").bucket(key_hash(object_[0]) % options.shards), name_of(object_))
 with contextlib.ExitStack() as stack:
     for node in (*lab.nodes("west", "blobs")[1:2], *lab.nodes("west", "content")[1:2]):
         stack.enter_context(starved(lab, node.name, 0.4))
     threading.Thread(target=asyncio.run, args=[keep_reading()], daemon=True).start()
     time.sleep(15)
-    lab.kill("east")
+    lab.kill("east")  # First, or a read would have a planted loss mended from there.
+    for object_ in planted:
+        obstore.delete(Backdoor(lab.info(), "west").bucket(key_hash(object_[0]) % options.shards), name_of(object_))
     began = time.monotonic()
     operation = lab.run("failover", "--to", "west")[1]["operation"]
     moved = time.monotonic()
