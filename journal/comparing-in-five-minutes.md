@@ -21,12 +21,22 @@ We found no cheaper exact method in the public API. A delimiter only skips names
 
 [rates.py](quick-comparison/rates.py) compares one cell's files on three Garage nodes. `starved` gives one of them 30% of a processor, `far` adds 0.15 s to each page, and `repair` feigns one.
 
-RATES
+These have all three, over 500,000 files and with no child process. They were taken in turn, at load averages of 70 to 82.
+
+| | Names a second |
+| --- | --- |
+| Before (`8c03aebe`) | 12,700; 12,800; 13,200 |
+| After | **40,900; 45,200; 41,500** |
+| After, but asking any node | 37,200; 44,800; 38,200 |
+| After, but free to narrow to three requests | 32,300; 34,900; 34,700 |
+| After, but with one page of rows in a query, not four | 45,500; 43,200; 47,400 |
+
+So longer queries gained nothing here, and may lose a little. They stay, since the real cells ran with them, and a database on another machine makes each query dearer.
 
 | Change | What it gains by itself |
 | --- | --- |
-| Each page goes to the node that should answer it first, going by its recent pages and those under way (`stores/quickest.py`). | The starved Garage node gets a sixth of the requests, where it had a third. A starved Cassandra node got 2 pages of 205. ANY |
-| Among several nodes, a listing narrows no further than 50,000 names a second need, up to four requests a node. | NARROW |
+| Each page goes to the node that should answer it first, going by its recent pages and those under way (`stores/quickest.py`). | The starved Garage node gets a fifth of the requests, where it had a third. A starved Cassandra node got 2 pages of 205. It gains 1 to 10% above. |
+| Among several nodes, a listing narrows no further than 50,000 names a second need, up to four requests a node. | 20 to 30% above. |
 | Beside a repair, a rejoin or a trailing standby it goes no faster than 60,000 names a second, and no longer sleeps. | The old code fell from 21,700 names a second to 9,800 beside a repair. |
 | A walk runs by itself in the auditor, and the controller's calls only collect its cursor (`scrub/running.py`). Saving the cursors holds up no walk. | In the simulator, a controller's death now repeats no page. An auditor's repeats those in hand, which are about 3 s of work, where a stretch was 15. |
 | Past 100,000 rows, a child process reads the rows and the listing (`scrub/by_rows.py`). | The auditor's own process spent 4.7 us a file over 400,000 files, the first quarter of which it sorted itself, against 14 or more with no child. The work has only moved. |
