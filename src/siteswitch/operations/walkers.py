@@ -49,7 +49,7 @@ class Walker:
 
     async def ask(self, step: Scrub) -> Coverage:
         """If the next few have all been passed over, the same one is tried anyway."""
-        if step.cursor and clock.now() >= self._look_at:
+        if step.cursor and len(self._names) > 1 and clock.now() >= self._look_at:  # A lone auditor is never asked.
             await self._look(step)
         if able := self._auditors.able(self.turn):
             self._move(able[0])
