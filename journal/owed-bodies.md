@@ -20,7 +20,8 @@ A body whose parcel is safe may be *owed* when writes open. `protocol/owed.py` h
 | The first round owes nothing, and no later one leaves a body owed for over 5 s | Writes open on a store that has stalled. | The simulator |
 | The way back asks nothing of the new site's watermarks for bodies | A dead store keeps the writes. | Both |
 
-These are model/owed.pml and tests/simulation/test_owed_bodies.py. The second drain goes back if it gains nothing for 10 to 30 s. A store that is only slow has the whole drain timeout.
+These are model/owed.pml and tests/simulation/test_owed_bodies.py. The switch goes back if a cell gains nothing in the second drain for 10 to 30 s, or [fails the trial writes](bugs/refused-writes-hidden-in-the-last-copy.md) that go on beside it.
+A store that is only slow has the whole drain timeout. A later move [does not stand in for the proof](bugs/overtaken-switch-done-without-its-bodies.md).
 
 ## Options
 

@@ -1,7 +1,8 @@
 /* A switch that opens writes while bodies are owed, with the rules of protocol/owed.py, and its way back.
  *
  * Each site makes one write while it is the writer. The old site may be lost for good at any moment, or the new site's
- * body store may die, and the controller may be replaced. drain.pml has the restores of a body store.
+ * body store may die, and the controller may be replaced. A later switch may take the writes back before this one has
+ * ended. drain.pml has the restores of a body store.
  *
  *   - A site that writes has every row, and can get every body though the other site is lost.
  *   - When the switch is done, the new site's store holds every body.
@@ -13,7 +14,7 @@
 #define NEW 1
 #define other(site) (1 - (site))
 
-mtype = { BARE, SENT, CARRIED, WRITING, FENCED, OPEN, RETURNING, DONE, ABORTED };
+mtype = { BARE, SENT, CARRIED, WRITING, FENCED, OPEN, RETURNING, OVERTAKEN, DONE, ABORTED, UNKNOWN };
 
 /* Write n is site n's. */
 typedef Site { bool row[2], body[2], mark[2] };
@@ -63,6 +64,12 @@ bool old_is_lost, store_is_dead, knows_of_debt = true;
 #define is_paid (!knows_of_debt || !made[OLD] || (site[NEW].body[OLD] && !store_is_dead))
 #endif
 
+#ifdef DONE_ONCE_OVERTAKEN
+#define may_end (is_paid || step == OVERTAKEN)
+#else
+#define may_end is_paid
+#endif
+
 #ifdef WAY_BACK_AWAITS_THE_DEBT
 #define may_yield (!made[OLD] || site[NEW].mark[OLD])
 #else
@@ -100,9 +107,11 @@ end:
 
     :: d_step { step == WRITING && !old_is_lost -> step = FENCED }
     :: d_step { step == FENCED && is_drained(NEW, OLD) -> step = OPEN; writer = NEW }
-    :: d_step { step == OPEN && is_paid -> step = DONE; assert(!made[OLD] || site[NEW].body[OLD]) }
+    :: d_step { (step == OPEN || step == OVERTAKEN) && may_end -> step = DONE; assert(!made[OLD] || site[NEW].body[OLD]) }
     :: d_step { step == OPEN && !old_is_lost && may_yield -> step = RETURNING }
     :: d_step { step == RETURNING && !old_is_lost && is_drained(OLD, NEW) -> step = ABORTED; writer = OLD }
+    :: d_step { step == RETURNING && !old_is_lost && is_drained(OLD, NEW) -> step = OVERTAKEN; writer = OLD }
+    :: d_step { step == OVERTAKEN && !is_paid -> step = UNKNOWN }
     od
 }
 

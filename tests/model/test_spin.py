@@ -33,6 +33,7 @@ BROKEN = [
     ("owed", "WRITER_VOUCHES_FOR_EARLIER_EPOCHS"),
     ("owed", "ERASED_ONCE_SETTLED"),
     ("owed", "DONE_AT_THE_OPENING"),
+    ("owed", "DONE_ONCE_OVERTAKEN"),
     ("owed", "SUCCESSOR_FORGETS_THE_DEBT"),
     ("owed", "OWED_BODY_IS_DAMAGE"),
     ("owed", "WAY_BACK_AWAITS_THE_DEBT"),

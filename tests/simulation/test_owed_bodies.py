@@ -3,6 +3,7 @@
 import asyncio
 from contextlib import contextmanager
 from functools import partial
+from unittest import mock
 
 import msgspec
 import pytest
@@ -14,11 +15,13 @@ from siteswitch.operations import switch
 from siteswitch.protocol import owed
 from siteswitch.protocol.horizon import Horizon
 from siteswitch.protocol.journal import Carriage, Intent
+from siteswitch.protocol.messages.moves import Amount
 from siteswitch.protocol.moves import Approach
-from siteswitch.protocol.operations import Failover, Switch
+from siteswitch.protocol.operations import BODIES, Failover, Switch
 from siteswitch.recovery import drain
 from siteswitch.replication.follower import LaneApplier
 from siteswitch.scrub import mender
+from siteswitch_lab.simulation.clients import FILES
 from siteswitch_lab.simulation.layout import MIXED, Layout
 from siteswitch_lab.simulation.run import run_script
 
@@ -230,6 +233,72 @@ async def go_back(is_dead, world, clients, faults, operator):
 @pytest.mark.parametrize("is_dead", [True, False], ids=["the store dies", "the body never comes"])
 def test_the_way_back_works_while_a_body_is_owed(is_dead):
     assert run_script(partial(go_back, is_dead), LAYOUT).offences == []
+
+
+async def lose_the_store_while_copying(world, clients, faults, operator):
+    """It has taken every write for a while, and that time is no pause."""
+    with slow_uploads(world, 1000):
+        order, _ = await open_with_a_late_file(world, clients, operator)
+        await asyncio.sleep(8)
+        await write(clients, FILES[2], "west", padding=0)
+        with faults._down(world.storage.sites["west"].servers["blobs"]):
+            died_at = world.loop.now
+            await until(lambda: operator.writer == "east")
+            refused_s, ended = world.loop.now - died_at, await order
+    assert (ended.outcome, ended.has_step(BODIES)) == ("aborted", True), ended.reason
+    assert refused_s <= ended.write_pause_seconds < refused_s + 3
+    assert refused_s < 14
+
+
+def test_a_store_that_dies_while_the_last_bodies_are_copied_sends_the_switch_back_with_its_true_pause():
+    assert run_script(lose_the_store_while_copying, LAYOUT).offences == []
+
+
+async def stall_one_cell_beside_a_slow_one(world, clients, faults, operator):
+    west, usual = world.storage.sites["west"], drain.Drain.reach
+
+    async def reach(self, version, *, final):
+        answer = await usual(self, version, final=final)
+        if (self._site.name, self._scope) != ("west", "bodies") or west.rows[self._share.cell] is west.shard(FILE):
+            return answer
+        await asyncio.sleep(drain.ANSWER_S)
+        return msgspec.structs.replace(answer, done=False, verified=Amount(int(world.loop.now), 0))
+
+    with slow_uploads(world, 1000), mock.patch.object(drain.Drain, "reach", reach):
+        order, _ = await open_with_a_late_file(world, clients, operator)
+        opened_at, ended = world.loop.now, await order
+        assert world.loop.now - opened_at < 35
+        assert (ended.outcome, operator.writer) == ("aborted", "east"), ended.reason
+
+
+def test_a_slow_cell_s_gains_buy_no_time_for_one_that_has_stalled():
+    assert run_script(stall_one_cell_beside_a_slow_one, Layout(carry_bytes=MIXED, shards=2)).offences == []
+
+
+async def overtake(move, late_s, before_the_trial, world, clients, faults, operator):
+    usual = switch._Switching._release
+
+    async def release(self):
+        await usual(self)
+        if before_the_trial and self._order.to == "west":
+            await until(lambda: not self.observe().moved_here)
+
+    with slow_uploads(world, late_s), mock.patch.object(switch._Switching, "_release", release):
+        order, file = await open_with_a_late_file(world, clients, operator)
+        await asyncio.sleep(1)
+        second = asyncio.create_task(operator.order(move))
+        await until(lambda: operator.writer == "east")
+        assert file not in files_at(world, "west")
+        ended = await order
+        outcome = ended.outcome, file in files_at(world, "west")
+    assert outcome == (("done", True) if late_s < 30 else ("unknown", False)), ended.reason
+    await second
+
+
+@pytest.mark.parametrize("before_the_trial", [False, True])
+@pytest.mark.parametrize(("move", "late_s"), [(Switch("east"), 12), (Switch("east"), 1000), (Failover("east"), 1000)])
+def test_an_overtaken_switch_is_done_only_with_every_body(move, late_s, before_the_trial):
+    assert run_script(partial(overtake, move, late_s, before_the_trial), LAYOUT).offences == []
 
 
 async def fail_over_while_owed(to, world, clients, faults, operator):

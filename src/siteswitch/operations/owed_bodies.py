@@ -16,27 +16,28 @@ async def await_bodies(site: Site, switch: Operation, patience_s: float) -> str:
     """Why this site, which has taken over, is not known to hold every body of the old one's, if it is not.
 
     It begins again from the watermarks, so it needs nothing of the scribe or the controller that opened the writes.
-    A store that is only slow has as long as the first drain had. One that gains nothing has `patience_s`.
+    A cell that is only slow has as long as the first drain had. One that gains nothing has `patience_s`, whatever the
+    others gain. A later switch proves nothing of this site's stores, so the drain goes on. A failover ends it unproved.
     """
     if not (switch.may_owe and isinstance(switch.order, Switch)):
         return ""
-    began = gained_at = clock.now()
-    most, tasks, final = 0, Tasks(), site.journal.state.sites[site.peer_name].wrote_until
+    began, tasks, state = clock.now(), Tasks(), site.journal.state
+    final = state.sites[site.peer_name].wrote_until if state.operation == switch.id else state.opened
+    most = {cell.index: 0 for cell in site.stores.cells}
+    gained_at = dict.fromkeys(most, began)
     drain = SiteDrain(site, f"{switch.id} bodies", tasks, "bodies")
     try:
-        while not (_is_overtaken(site, switch) or await drain.reach(final, _LOOK_S)):
-            if drain.verified.keys > most and clock.now() - began < switch.order.drain_timeout_s:
-                most, gained_at = drain.verified.keys, clock.now()
-            if clock.now() - gained_at > patience_s:
-                late = f"{drain.laggards or 'stores'} did not catch up within {clock.now() - began:.0f} s"
+        while not (site.journal.state_if_known() or state).failover:
+            if await drain.reach(final, _LOOK_S):
+                log.info("found the last bodies in %.3f s; %s", clock.now() - began, drain.describe())
+                return ""
+            now, unfinished = clock.now(), drain.unfinished_cells
+            for cell in most if now - began < switch.order.drain_timeout_s else ():
+                if cell not in unfinished or unfinished[cell] > most[cell]:
+                    most[cell], gained_at[cell] = unfinished.get(cell, 0), now
+            if any(now - gained_at[cell] > patience_s for cell in unfinished):
+                late = f"{drain.laggards or 'stores'} did not catch up within {now - began:.0f} s"
                 return f"{site.name} took over, but its {late}."
     finally:
         tasks.cancel()
-    log.info("found the last bodies in %.3f s; %s", clock.now() - began, drain.describe())
-    return ""
-
-
-def _is_overtaken(site: Site, switch: Operation) -> bool:
-    """A later move answers for the bodies then."""
-    state = site.journal.state_if_known()
-    return state is not None and state.operation != switch.id
+    return f"{site.name} took over, but had yet to find the last bodies in its stores."

@@ -84,6 +84,13 @@ class Run:
             self._step_started = clock.now()
             self.touch()
 
+    def backdate_step(self, name: str, seconds: float) -> None:
+        """Begins another step, to which the last one's final `seconds` turn out to belong."""
+        last = self.refresh().steps[-1]
+        self.step(name)
+        last.seconds = max(0, last.seconds - seconds)
+        self._step_started -= seconds
+
     def advance(self, done: int, total: int | None = None) -> None:
         step = self.refresh().steps[-1]
         if done != step.done:

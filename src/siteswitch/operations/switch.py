@@ -185,14 +185,12 @@ class _Switching:
 
     @property
     def _tried_s(self) -> float:
-        return self._spent_s(operations.TRY, operations.RETURN)
-
-    def _spent_s(self, *steps: str) -> float:
-        return sum(step.seconds for step in self._run.refresh().steps if step.name in steps)
+        steps = self._run.refresh().steps
+        return sum(step.seconds for step in steps if step.name in (operations.TRY, operations.RETURN))
 
     @property
     def _used_s(self) -> float:
-        return max(self._paused_s + self._tried_s + self._spent_s(operations.BODIES), self._jobs.seconds)
+        return max(self._paused_s + self._tried_s, self._jobs.seconds)
 
     async def _try_writes(self) -> Ended | None:
         site, used_s = self._site, self._used_s + (self._unattended_s or 0)
@@ -204,13 +202,15 @@ class _Switching:
             trial.after_switch(site, self._observer.survey, self._operation.id, patience_s, patient=self._run.resumed),
             self._jobs.await_start(site.name, trial_s(used_s, MAX_PAUSE_S)),
         )
-        if not (unwritten or unmet):
-            if not owed.done():
-                self._run.step(operations.BODIES)
-            unmet = await owed
-        owed.cancel()
+        if not (unwritten or unmet or owed.done()):
+            self._run.step(operations.BODIES)
+            unwritten = await trial.while_copying(self._run, self._observer.survey, owed, patience_s)
         if not (unwritten or (unmet and self.observe().moved_here)):
-            return self._ended
+            if not (unmet := await owed):
+                return self._ended
+            if _is_overtaken(self._run, self._operation.id):
+                return way_back.overtaken(unmet)
+        owed.cancel()
         self._operation.trial_failure = unwritten or unmet
         return None
 
@@ -237,6 +237,8 @@ class _Switching:
         return way_back.stuck(self._run, self._operation.trial_failure or "")
 
     async def _end(self) -> Ended | None:
+        if self.observe().done and (why := await await_bodies(self._site, self._operation, bodies_s(0))):
+            return way_back.overtaken(why)
         return self._ended and await self._once_the_jobs_are_back(self._ended)
 
 
@@ -250,7 +252,14 @@ async def _as_the_first(run: Run, observer: Observer) -> Ended | None:
         return Ended("aborted", happened, "`history` says why.")
     if (ended := await trial.after_stuck_switch(run, observer.survey, first.id)) or run.operation.order.dry_run:
         return ended
-    return way_back.stuck(run, why) if (why := await await_bodies(run.site, first, bodies_s(0))) else None
+    if not (why := await await_bodies(run.site, first, bodies_s(0))):
+        return None
+    return way_back.overtaken(why) if _is_overtaken(run, first.id) else way_back.stuck(run, why)
+
+
+def _is_overtaken(run: Run, switch: str) -> bool:
+    state = run.site.journal.state_if_known()
+    return state is not None and state.operation != switch
 
 
 def _aborted(progress: Progress | None) -> Ended:

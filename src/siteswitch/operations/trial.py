@@ -36,6 +36,7 @@ from siteswitch.stores.cell import Cell
 
 log = logging.getLogger(__name__)
 _AGAIN_S = 0.25
+_WATCH_S = 0.5
 _WANDERING_S = 30.0
 """Among many machines, some are slow at any moment. So a check goes on for so long while nothing fails twice."""
 
@@ -104,6 +105,34 @@ async def after_switch(site: Site, survey: Survey, switch: str, patience_s: floa
             await ask()
             problems = await _first_writes(site, survey, switch, SETTLING_S, ask_guards=True)
     return failure(site.journal.state.writer, problems) if problems else ""
+
+
+async def while_copying(run: Run, survey: Survey, copying: asyncio.Task[str], patience_s: float) -> str:
+    """Why the new site has stopped taking writes, if it does before `copying` ends.
+
+    The time since the last good trial began then counts as trial writes, and so as part of the switch's pause.
+    """
+    site, switch, well_at = run.site, run.operation.id, clock.now()
+
+    async def watch() -> str:
+        nonlocal well_at
+        while moved_here(site, switch):
+            await asyncio.sleep(_WATCH_S)
+            began = clock.now()
+            if problems := await _first_writes(site, survey, switch, patience_s):
+                return failure(site.name, problems)
+            well_at = began
+        return ""
+
+    watching = site.tasks.spawn(watch())
+    try:
+        await asyncio.wait([copying, watching], return_when=asyncio.FIRST_COMPLETED)
+        unwritten = watching.result() if watching.done() else ""
+    finally:
+        watching.cancel()
+    if unwritten or (copying.done() and copying.result()):
+        run.backdate_step(TRY, clock.now() - well_at)
+    return unwritten
 
 
 async def after_abort(run: Run, survey: Survey, patience_s: float) -> str:

@@ -43,7 +43,7 @@ async def go_back(run: Run, used_s: float, *, start: bool) -> Ended:
         happened = f"The switch was aborted: {failure} So writes have been switched back, and none was lost."
         return Ended("aborted", happened, "Mend that, then run the same command again.")
     if site.journal.state.operation != operation.id:
-        return Ended("unknown", f"{failure} A later move has overtaken the switch.", "See `history`.")
+        return overtaken(failure)
     if operation.returns_left:
         return stuck(run, f"{failure} No controller at {old} answers. It switches back by itself when one does.")
     return stuck(run, f"{failure} Switching back failed{f': {reason}' if reason else '.'}")
@@ -65,6 +65,10 @@ async def note_returns(run: Run, left: int) -> None:
         record.returns_left = left or None
 
     await amend_record(run.site, run.operation.id, note)
+
+
+def overtaken(failure: str) -> Ended:
+    return Ended("unknown", f"{failure} A later move has overtaken the switch.", "See `history`.")
 
 
 def stuck(run: Run, happened: str) -> Ended:

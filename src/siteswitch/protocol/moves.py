@@ -102,7 +102,7 @@ def trial_s(used_s: float, allowed_s: float) -> float:
 
 
 def bodies_s(used_s: float) -> float:
-    """How long the new site may go without storing any of the bodies that it is owed. It may take no put either."""
+    """How long a cell of the new site may go without storing any of the bodies that it is owed."""
     return max(FIRST_WRITE_S, min(_MOST_OWED_S, _spare_s(used_s)))
 
 

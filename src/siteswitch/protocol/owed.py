@@ -5,7 +5,8 @@ body store has it. Every row is still proved first. model/owed.pml checks what m
 
 - No watermark passes an owed body, so its parcel is not erased, and the new writer's followers go on to copy it.
 - A reader that misses one waits for it, and that is no sign of damage.
-- The switch is done only once a second drain has found every body in its store. Otherwise it goes back.
+- The switch is done only once a second drain has found every body in its store. Otherwise it goes back, or
+  ends as unknown if a later move has overtaken it.
 """
 
 from collections.abc import Container, Iterable

@@ -75,6 +75,15 @@ class SiteDrain:
         return sum((answer.verified for answer in self._answers.values()), Amount())
 
     @property
+    def unfinished_cells(self) -> dict[int, int]:
+        """How many keys each of them has verified."""
+        keys = dict.fromkeys((share.cell for share in self._unfinished), 0)
+        for share, answer in self._answers.items():
+            if share.cell in keys:
+                keys[share.cell] += answer.verified.keys
+        return keys
+
+    @property
     def left(self) -> Amount:
         return sum((answer.left for answer in self._answers.values()), Amount())
 
