@@ -32,7 +32,7 @@ The large benchmark marks no read for the writer, so the leader lease is not on 
 | Every cell waited up to 2 s for the last promotion before it examined a key. If one was later still, **all cells** wrote their reports twice. | A cell begins at once. Only its links wait for the others, for up to 6 s. | With one cell 5 s late, one report a cell for two. | With a dead cell, the others' rows that list keys are reported 4 s later. |
 | A cell's lost keys made one page, and rewritten keys were asked about one by one. | Pages of 250 or more for lost keys, and four histories at once in each. | Up to 24 queries at once for one, within six connections. | Six samples of bodies for one |
 | Calls that need no order followed one another, each at the slowest database. | They are made together. | With one of five databases at 0.2 s a call and the others at 0.01, the command took 5.8 s for 7.5, and 4.9 for 6.3 with nothing carried. That includes the two rows above. | None |
-| A promotion asked the replica, on a new connection, which open writes were here, and then the primary. | It asks only the primary. | By two labs' traces, 0.05 s of the opening. A starved replica could hold it up for 1 s. | A row that has rotted since it arrived is left to the comparison, like any other. |
+| A promotion asked the replica, on a new connection, which open writes were here, and then the primary. | It asks only the primary. | By two labs' traces, 0.05 s of the opening. A starved replica could hold it up for 1 s. | None, since it [checks the rows for rot again](bugs/rotted-row-decided-an-open-write.md). The gain was measured without that. |
 | One count that timed out passed a cell over, and three such ended a rejoin as `needs_attention`. One look that timed out left pages to a later pass. | A database gets 8 s, and so a second try. | One order beside a database that fails every first try | A dead cell costs the count 8 s once, and each pass that has rows waiting for it 8 s. |
 | A cell of the old site that came up late was repaired only after all had caught up. | It is taken again meanwhile. | By the third climb's record, up to the last 9 of its 82 s | None |
 | One eviction that took over 0.45 s had its cache node emptied. The fourth climb emptied 39 of 40. | A node that took the last eviction gets three tries. | A pause of the node, or of the evicting process, empties nothing. | When a node falls silent, each process's first eviction there waits 1.35 s for 0.45. |

@@ -119,8 +119,10 @@ class Stores:
         found = await self.by_shard(objects, lambda o: o[0], lambda rows, part: rows.revisions([o[1] for o in part]))
         return [revision for part in found for revision in part]
 
-    async def sizes(self, objects: Iterable[ObjectId]) -> dict[Version, int]:
-        found = await self.by_shard(objects, lambda o: o[0], lambda rows, part: rows.sizes([o[1] for o in part]))
+    async def sizes(self, objects: Iterable[ObjectId], *, intact: bool = False) -> dict[Version, int]:
+        found = await self.by_shard(
+            objects, lambda o: o[0], lambda rows, part: rows.sizes([o[1] for o in part], intact=intact)
+        )
         return {version: size for part in found for version, size in part.items()}
 
     async def findings_of(self, keys: Sequence[Key], *states: FindingState) -> list[Finding]:
