@@ -1,11 +1,12 @@
 """Applies the transactions of adopted tables from the journal: each one whole, and in the journal's order."""
 
+import asyncio
 import contextlib
 from collections.abc import Sequence
 
 from siteswitch.adoption.following.adoptions import take_numbers
 from siteswitch.protocol.holes import as_hole
-from siteswitch.protocol.journal import Intent
+from siteswitch.protocol.journal import Intent, State
 from siteswitch.protocol.keys import Revision
 from siteswitch.protocol.transactions import Carried, rows_of
 from siteswitch.protocol.versions import Version
@@ -67,11 +68,8 @@ async def share_keys(site: Site, shard: int = 0) -> None:
         return
     own, theirs, state = carrying(site.stores, shard), carrying(site.peer, shard), site.journal.state
     standing = state.sites[site.peer_name].standing
-    if standing == "fenced" and (key := sealing.agreed(keys := await own.sealing_keys())):
-        if not sealing.is_shared(keys):
-            with contextlib.suppress(*FAULTS):
-                await theirs.sealing_keys([key])
-                await own.sealing_keys([sealing.delivered(key)])
+    if standing == "fenced" and sealing.agreed(await own.sealing_keys()):
+        await trade_keys(site, state, shard)
         return
     beside = standing != "abandoned"
     try:
@@ -86,3 +84,19 @@ async def share_keys(site: Site, shard: int = 0) -> None:
     if not sealing.agreed(keys) and state.writer == site.name:
         await own.sealing_keys([sealing.offered(key := sealing.new_key())])
         await own.sealing_keys(await theirs.sealing_keys([key]) if beside else [key, sealing.made_alone(key)])
+
+
+async def trade_keys(site: Site, state: State, shard: int, timeout_s: float | None = None) -> None:
+    """With a fenced site, if it answers. A database that was emptied, or restored to before a `rekey`, lacks the key
+    that seals the journal's latest writes. So no key counts as delivered until that site's have come in return."""
+    is_sealing = can_carry(site.stores) and (not shard or site.config.has_parcels)
+    if not is_sealing or state.sites[site.peer_name].standing != "fenced":
+        return
+    own, theirs = carrying(site.stores, shard), carrying(site.peer, shard)
+    if sealing.is_shared(keys := await own.sealing_keys()) and sealing.generation(keys) >= state.keys:
+        return
+    given = [key] if (key := sealing.agreed(keys)) else []
+    with contextlib.suppress(*FAULTS):
+        async with asyncio.timeout(timeout_s):
+            held = await theirs.sealing_keys(given)
+        await own.sealing_keys([*held, *map(sealing.delivered, given)])
