@@ -17,4 +17,13 @@ In the simulator the test below then passed, and so did 27 tests near it. With 2
 
 It was not kept. It only shortens the wrong answer, since the watermark still covers the body until the second look, a second or two later. It was never run on real stores, and the auditors' reads already starve a writer whose Cassandra is short of processor.
 
-**Test.** `test_a_store_that_goes_back_just_as_its_watermark_is_written_is_refilled` in tests/simulation/test_store_states.py. Only its restored case fails without the fix. A store can drop a body after any check, so the rest is a limit and no bug. `test_a_body_that_a_restore_took_within_a_second_of_its_snapshot_is_found_missing_and_copied_back` shows that reads stay right, and that a read or a switch brings the body back.
+A second attempt looked again only in a switch. The new site's scribe handed each cell's watermarks from before the drain to the controller, and `done` waited for a drain of every body above them. [The patch](../variants/second-look-at-a-switch.patch) is kept. Each simulated switch below met one restore with no outage, to a snapshot 0.3 s old, between 0.5 s before its order and 0.95 s after it.
+
+| Switches of 8 that were done without a body | Without the second look | With it |
+| --- | --- | --- |
+| Bare puts | 5 | 1 |
+| Carried puts, the default | 3 | 3 |
+
+It was not kept. A restore just before the order lies beneath those watermarks. And carried bodies may be stored after the opening, so the second look is itself their first, and a restore can follow it. Moving the last look only moves the moment. It would also have made every switch read more from its slowest store.
+
+**Test.** `test_a_store_that_goes_back_just_as_its_watermark_is_written_is_refilled` in tests/simulation/test_store_states.py. Only its restored case fails without the fix. A store can drop a body after any check, so the rest is a limit and no bug. `test_a_body_that_a_restore_took_within_a_second_of_its_snapshot_is_found_missing_and_copied_back` shows that reads stay right, and that a read or a switch brings the body back. `test_no_switch_opens_without_a_body_that_a_restore_took_within_a_second_of_its_snapshot` is expected to fail.

@@ -1,12 +1,13 @@
 """A primary that has dropped its replica acknowledges a bare put only once the standby has its row."""
 
 import asyncio
+import copy
 from dataclasses import replace
 from functools import partial
 from unittest.mock import AsyncMock
 
 import pytest
-from steps import FILE
+from steps import FILE, holds
 
 from siteswitch_lab.simulation.layout import ALL, Layout
 from siteswitch_lab.simulation.run import run_script
@@ -53,3 +54,23 @@ async def lose_the_standby(world, clients, faults, operator):
 
 def test_a_lone_primary_goes_on_once_the_standby_has_been_lost_for_five_seconds(is_alone):
     assert run_script(lose_the_standby, Layout()).offences == []
+
+
+async def lose_the_disk_while_the_standby_is_out(world, clients, faults, operator):
+    """Whether the put is served afterwards, if it was acknowledged."""
+    faults.loses_data, faults.forgetful_site = True, "east"
+    [server] = world.storage.sites["east"].servers["rows"]
+    await asyncio.sleep(3)
+    with faults.stopped("west"):
+        await asyncio.sleep(7)
+        replica = copy.deepcopy(server.store.tables)
+        put = await clients.write(clients.new_put(FILE), "east")
+        await faults.restore(server, replica)
+    await asyncio.sleep(15)
+    read = await clients.read(FILE, "east")
+    return put.outcome != "acknowledged" or bool(read.found and read.found.version == put.version)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/lone-primary-loses-its-last-bare-puts.md")
+def test_a_lone_primary_loses_no_acknowledged_put_with_its_disk_while_the_standby_trails_by_five_seconds(is_alone):
+    assert holds(lose_the_disk_while_the_standby_is_out, Layout())

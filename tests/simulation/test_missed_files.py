@@ -19,7 +19,7 @@ REPLACES = json.dumps({"notes": [{"kind": FILE[0], "name": FILE[1], "body": {"ov
 
 
 @contextlib.asynccontextmanager
-async def missed_by_west(faults, operator):
+async def missed_by_west(faults, operator, while_alone=None):
     await asyncio.sleep(2)
     with contextlib.ExitStack() as later:
         with faults.stopped("west"):
@@ -28,6 +28,8 @@ async def missed_by_west(faults, operator):
             later.enter_context(faults.stopped("east", "witness"))
         await asyncio.sleep(5)
         await operator.order(Failover("west", confirm_down=("east", "witness"), accept_missed_deletes=True))
+        if while_alone:
+            await while_alone()
 
 
 async def rejoin(operator):
@@ -113,3 +115,32 @@ async def ask_whether_every_name_is_known(world, clients, faults, operator):
 
 def test_a_site_that_went_on_alone_vouches_for_no_name_until_the_rejoin():
     assert run_script(ask_whether_every_name_is_known, Layout()).offences == []
+
+
+async def give_two_rows_one_name(world, clients, faults, operator):
+    """Each site saves a file under a name that it takes for free, and a row for it. Whether one row at most is left."""
+
+    saved = []
+
+    async def save(site, row):
+        if (await clients.read(FILE, site)).outcome == "absent":
+            await write(clients, site=site)
+            assert (await transact(world, f"{site}-web-0", [row])).outcome == "acknowledged"
+            saved.append(row)
+
+    await transact(world, "east-web-0", ["row-2"])
+    async with missed_by_west(faults, operator, while_alone=partial(save, "west", "row-1")):
+        await transact(world, "east-web-0", ["row-2"], deletes=1)  # Only then does a rejoin replay the missed rows.
+        await save("east", "row-0")
+        assert saved
+    if saved == ["row-0"]:
+        return True
+    await rejoin(operator)
+    assert (await operator.order(Resolve(FILE, "current"))).outcome == "done"
+    [rows] = world.storage.sites["west"].rows
+    return not all((head := rows.head((KIND, row))) and not head.deleted for row in saved)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/row-served-with-a-missed-file.md")
+def test_an_application_that_chooses_its_own_names_is_not_left_with_two_rows_for_one_file():
+    assert holds(give_two_rows_one_name, Layout())

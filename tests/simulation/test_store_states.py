@@ -145,7 +145,7 @@ def test_a_store_that_goes_back_just_as_its_watermark_is_written_is_refilled(emp
     assert run_script(partial(go_back_under_the_watermarks_write, emptied), Layout(), 0).offences == []
 
 
-async def go_back_for_an_instant(is_read, world, clients, faults, operator):
+async def lose_a_body_in_an_instant(world, clients, faults):
     faults.loses_data = True
     [rows], blobs = world.storage.sites["west"].rows, world.storage.sites["west"].bodies["blobs"]
     await asyncio.sleep(3)
@@ -155,6 +155,11 @@ async def go_back_for_an_instant(is_read, world, clients, faults, operator):
     restore, [object_] = snapshot(blobs), await write(clients, FILES[:1])
     await until(lambda: min(rows.tables.marks["blobs"]) >= object_[1])
     restore()
+    return blobs, object_
+
+
+async def go_back_for_an_instant(is_read, world, clients, faults, operator):
+    blobs, object_ = await lose_a_body_in_an_instant(world, clients, faults)
     await asyncio.sleep(10)
     # Only the bodies themselves show such a restore, so the watermark still covers this one.
     assert object_ not in blobs.objects
@@ -174,15 +179,7 @@ def test_a_body_that_a_restore_took_within_a_second_of_its_snapshot_is_found_mis
 
 async def ask_for_the_status_after_an_instant_s_restore(world, clients, faults, operator):
     """Whether the body is back, or else counted as at risk."""
-    faults.loses_data = True
-    [rows], blobs = world.storage.sites["west"].rows, world.storage.sites["west"].bodies["blobs"]
-    await asyncio.sleep(3)
-    echo = await blobs.beacon("-shard-1-echo")
-    while echo == await blobs.beacon("-shard-1-echo"):
-        await asyncio.sleep(0.01)
-    restore, [object_] = snapshot(blobs), await write(clients, FILES[:1])
-    await until(lambda: min(rows.tables.marks["blobs"]) >= object_[1])
-    restore()
+    blobs, object_ = await lose_a_body_in_an_instant(world, clients, faults)
     assert object_ not in blobs.objects
     await asyncio.sleep(10)
     status = await world.ask("east-controller-0", world.services["east-controller-0"].status(), 5)
@@ -192,3 +189,20 @@ async def ask_for_the_status_after_an_instant_s_restore(world, clients, faults, 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/store-goes-back-under-its-watermark.md")
 def test_status_counts_no_body_as_safe_that_a_restore_took_within_a_second_of_its_snapshot():
     assert holds(ask_for_the_status_after_an_instant_s_restore, Layout())
+
+
+async def switch_after_an_instant_s_restore(world, clients, faults, operator):
+    """Whether writes open only with the body there."""
+    blobs, object_ = await lose_a_body_in_an_instant(world, clients, faults)
+    assert object_ not in blobs.objects
+    await asyncio.sleep(3)
+    switch = asyncio.create_task(operator.order(Switch("west")))
+    await until(lambda: switch.done() or world.state().writer == "west")
+    is_safe = object_ in blobs.objects or world.state().writer == "east"
+    await switch
+    return is_safe
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/store-goes-back-under-its-watermark.md")
+def test_no_switch_opens_without_a_body_that_a_restore_took_within_a_second_of_its_snapshot():
+    assert holds(switch_after_an_instant_s_restore, Layout())
