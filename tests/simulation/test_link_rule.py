@@ -62,15 +62,19 @@ def test_a_page_is_unavailable_and_reported_while_a_later_upload_of_its_file_is(
     assert offences(partial(serve_no_page_without_it, saved, lost, ending)) == []
 
 
+async def browse(scene):
+    await scene.put(PAGES[2], "west")
+    await asyncio.sleep(10)
+    for _ in range(4):
+        await scene.clients._browse(PAGE, "west")
+        await asyncio.sleep(1.5)
+    await scene.put(PAGES[2], "west")
+
+
 async def browse_after_the_loss(saved, scene):
     await lose_a_later_upload(saved, "its body", scene)
     async with scene.failed_over():
-        await scene.put(PAGES[2], "west")
-        await asyncio.sleep(10)
-        for _ in range(4):
-            await scene.clients._browse(PAGE, "west")
-            await asyncio.sleep(1.5)
-        await scene.put(PAGES[2], "west")
+        await browse(scene)
 
 
 def no_notice_from_the_failover(patch):
@@ -102,6 +106,40 @@ def test_the_simulator_misses_each_safeguard(monkeypatch, remove, promise):
     assert run_script(script, CARRYING).offences == []
     remove(monkeypatch.setattr)
     assert promise in dict(run_script(script, CARRYING).offences)
+
+
+async def lose_a_body_between_the_promotion_and_the_report(scene):
+    """West has the body, above its store's watermark. So the promotion's notice ends with the page held again."""
+    world, lost = scene.world, []
+
+    async def examine_late(*arguments, real=cell.examine):
+        await until(lambda: lost)
+        return await real(*arguments)
+
+    page = await lose_a_later_upload(SAVED[0], "its body", scene)
+    east, west = (world.storage.sites[site].bodies["blobs"] for site in ("east", "west"))
+    arrived = {name: body for name, body in east.objects.items() if name[0] == FILE}
+    west.objects.update(arrived)
+    with mock.patch.object(cell, "examine", examine_late), scene.faults.stopped("east"):
+        scene.ending.close()
+        failover = asyncio.create_task(scene.operator.order(Failover("west")))
+        await until(world.services["west-web-0"].writable)
+        await scene.put(PAGES[2], "west")
+        await asyncio.sleep(2)
+        assert {await scene.shown(PAGE) for _ in range(8)} == {page.version}
+        lost += arrived
+        west.lose(lost)
+        assert (await failover).outcome == "done"
+        await browse(scene)
+
+
+def test_the_simulator_misses_the_reports_own_notice(monkeypatch):
+    monkeypatch.setattr(links, "evict_if_possible", mock.AsyncMock())  # At a large site it comes minutes later.
+    monkeypatch.setattr(Reader, "_missed", mock.AsyncMock())
+    script = partial(play, lose_a_body_between_the_promotion_and_the_report)
+    assert run_script(script, CARRYING).offences == []
+    monkeypatch.setattr(cell, "doubt_keys", mock.AsyncMock())
+    assert "no_wrong_data" in dict(run_script(script, CARRYING).offences)
 
 
 async def wait_for_a_conflict(scene):
