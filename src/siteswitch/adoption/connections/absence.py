@@ -12,9 +12,11 @@ from siteswitch.payload import Payload
 from siteswitch.protocol.journal import Lane
 from siteswitch.protocol.keys import Condition, Head, Key, Link, Write
 from siteswitch.protocol.versions import Version
+from siteswitch.protocol.voids import is_void
 from siteswitch.runtime import clock
 from siteswitch.site import Site
 from siteswitch.site.links import judge_links, no_look
+from siteswitch.site.missed_files import is_named_by_an_unsettled_row
 
 _ARRIVAL_S = 1.5
 _AGAIN_S = 0.05
@@ -129,6 +131,20 @@ class Absence:
                 await self._catch_up(key, deleted_at if staged else 0)
         if await self.is_lost(key):
             raise Missing(LOST)
+        if await self._went_without_its_rows(key):
+            raise Missing("A request that this site missed has deleted the file, and its rows have yet to be settled.")
+
+    async def _went_without_its_rows(self, key: Key) -> bool:
+        """A missed delete takes effect early in the rejoin, before the missed rows have even been listed."""
+        if len(self._stores.cells) > 1:  # Adopted tables need a single shard.
+            return False
+        unlisted = self._lease.holder.state.voids if self._lease.holder.state else ()
+        with asking_the_database():
+            if not (voids := [*unlisted, *await self._stores.rows[0].voids()]):
+                return False
+            if not is_void(voids, deleted_at := await self._deleted_at(key)):
+                return False
+            return is_void(unlisted, deleted_at) or await is_named_by_an_unsettled_row(self._stores, key)
 
     async def _deleted_at(self, key: Key) -> Version:
         heard = [delete.version for delete, _ in self._lease.holder.remembered() if delete.key == key]
