@@ -8,7 +8,7 @@
 
 **Fix.** The delete still stands, and the bytes are still erased. But a file whose tombstone lies in a void range is missing, and not absent, until the rejoin has admitted the old site. After that it stays missing for as long as a served row has its name in it and a missed write of that row is unsettled. So the page answers 503. `--keep stranded` gives the row its new file. With `--keep current`, the operator keeps a row whose file was deleted, and its link is dead.
 
-Holding the delete back was not built, since an acknowledged delete must stand from the rejoin on.
+Holding the delete back was not built, since an acknowledged delete must stand from the rejoin on. A row that does not store its file's name, because the application derives it, is still served without it.
 
 **Cost.** With one shard, one more query whenever Django's storage does not find a name, as before each save. Two if the database has ever had a void range. For a file that a missed request deleted, a read of the unsettled rows too. It was not timed.
 

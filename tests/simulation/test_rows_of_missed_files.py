@@ -4,8 +4,8 @@ import asyncio
 from functools import partial
 
 import pytest
-from steps import FILE, write
-from test_missed_files import ROW, missed_by_west, rejoin, shown
+from steps import FILE, holds, write
+from test_missed_files import REPLACES, ROW, missed_by_west, rejoin, shown
 
 from siteswitch.guard import Missing
 from siteswitch.protocol.operations import Resolve
@@ -14,9 +14,9 @@ from siteswitch_lab.simulation.layout import Layout
 from siteswitch_lab.simulation.run import run_script
 
 
-async def save_row(world, site, file):
+async def save_row(world, site, file="", data=b""):
     def naming(database, rows, *rest, real=application.Transaction):
-        return real(database, [(*ROW, b'{"row": {"file": "%s"}}' % file.encode())], *rest)
+        return real(database, [(*ROW, data or b'{"row": {"file": "%s"}}' % file.encode())], *rest)
 
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(application, "Transaction", naming)
@@ -88,3 +88,21 @@ async def give_the_row_another_file(edited, world, clients, faults, operator):
 @pytest.mark.parametrize("edited", [True, False])
 def test_a_deleted_file_is_missing_until_the_row_that_names_it_is_settled(edited):
     assert run_script(partial(give_the_row_another_file, edited), Layout()).offences == []
+
+
+async def derive_the_name(world, clients, faults, operator):
+    """The row does not store its file's name. Whether the file is missing, and not absent, while it is a conflict."""
+    await write(clients)
+    await save_row(world, "east")
+    async with missed_by_west(faults, operator):
+        await save_row(world, "east", data=REPLACES)
+        await write(clients, deleted=True)
+    await asyncio.sleep(5)
+    await save_row(world, "west")
+    await rejoin(operator)
+    return not await is_absent(world, "west")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/edited-row-served-without-its-file.md")
+def test_a_deleted_file_is_missing_though_its_unsettled_row_does_not_store_its_name():
+    assert holds(derive_the_name, Layout())
