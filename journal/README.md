@@ -151,13 +151,19 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [jobs](jobs.md) | A job at the writer alone |
 | [holding-requests](holding-requests.md) | Holding requests at the balancer |
 | [cells-in-status](cells-in-status.md) | Each cell in `status`, and the action that would help |
-| [proving-plain](proving-plain.md) | Whatever is not proved free of the application's code runs as its table's owner, and how separate roles would replace that. |
+| [deputies](deputies.md) | The separation of roles, which is built and has not shipped |
 
 ## Speed
 
 | Page | What it decided |
 | --- | --- |
 | [where-the-time-goes](where-the-time-goes.md) | Each phase at the full size and in thin cells, beside the hardware's limit |
+| [timings-of-0.7.1](timings-of-0.7.1.md) | Every alternating run of 0.7.0 and 0.7.1 |
+| [comparing-in-five-minutes](comparing-in-five-minutes.md) | A failover's comparison has no brakes, and passes over slow machines. |
+| [owed-bodies](owed-bodies.md) | A switch opens before the carried bodies are in their stores. |
+| [emergency-at-size](emergency-at-size.md) | No slow cell is taken for a failed one in a report or a rejoin. |
+| [starved-machines](starved-machines.md) | The scribe keeps off a starved machine, and a slow replica stays synchronous. |
+| [real-sizes](real-sizes.md) | A load that surges, and what it showed of large puts and parcels |
 | [timings-of-0.7.0](timings-of-0.7.0.md) | Every alternating run of 0.6.1 and 0.7.0 |
 | [what-moves-still-miss](what-moves-still-miss.md) | The trace of each missed target of a move on one machine |
 | [real-applications](real-applications.md) | Stock Synapse and Wagtail through the gateway, and what a commit and a read cost |
@@ -251,6 +257,7 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [reserved-cores](reserved-cores.md) | Each lab waits for its cores, and prepared disks would gain nothing. |
 | [layout](layout.md) | Which package each job has |
 | [changed-tests-of-0.7.0](checks/changed-tests-of-0.7.0.md) | Which tests changed for 0.7.0, and which are weaker |
+| [changed-tests-of-0.7.1](checks/changed-tests-of-0.7.1.md) | The same for 0.7.1 |
 | [long-checks-of-0.6.1](checks/long-checks-of-0.6.1.md), [long-checks-of-0.7.0](checks/long-checks-of-0.7.0.md) | The fresh seeds and long runs of those releases |
 | [what-is-not-promised](checks/what-is-not-promised.md) | Which known issues are no bugs |
 | [known-losses](checks/known-losses.md) | An independent check of the redesigned commit, and of the fixes to adopted tables |
@@ -270,7 +277,7 @@ how it showed, its cause, the fix, its cost and its test. Those checks numbered 
 | [second-reading-of-0.7.0](checks/second-reading-of-0.7.0.md) | An independent check of 0.7.0's last changes and of the manual |
 | [promises-of-0.7.0](checks/promises-of-0.7.0.md) | Every promise of 0.7.0 |
 | [run-c](full-size/run-c.md) | The whole data and load |
-| [second-climb](full-size/second-climb.md), [third-climb](full-size/third-climb.md), [fourth-climb](full-size/fourth-climb.md) | The later runs toward the full size, and at it |
+| [second-climb](full-size/second-climb.md), [third-climb](full-size/third-climb.md), [fourth-climb](full-size/fourth-climb.md), [fifth-climb](full-size/fifth-climb.md) | The later runs toward the full size, and at it |
 
 ## The lab
 

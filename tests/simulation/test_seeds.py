@@ -55,3 +55,10 @@ def test_a_seed_replays_exactly_whatever_the_hash_seed():
     assert [run.returncode for run in runs] == [0, 0]
     assert [(one, other) for one, other in itertools.zip_longest(first, second) if one != other][:1] == []
     assert len(first) > 1000
+
+
+@pytest.mark.xfail(strict=False, reason="A site keeps a transaction without one of its rows. The cause is unknown.")
+def test_transactions_stay_whole_in_a_storm_that_loses_data():
+    """Add `--lose-data`. Any change to the product can give the seed another course, so a pass proves no fix."""
+    [outcome] = run_seeds([259], lose_data=True)
+    assert not outcome.offences, outcome.offences[0]
