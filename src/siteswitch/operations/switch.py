@@ -118,7 +118,8 @@ class _Switching:
         if operation.unprotected_tables and (tables := self._site.stores.tables()):
             # The survey's list may be from before an `adopt`. The check has shown that both sites protect the same.
             protected = (await tables.layout()).protected
-            operation.unprotected_tables = [name for name in operation.unprotected_tables if name not in protected]
+            named = {*operation.unprotected_tables, *await tables.unprotected(self._site.config.adopt.leave_out)}
+            operation.unprotected_tables = sorted(name for name in named if name not in protected)
 
     async def _predict(self) -> Ended:
         predicted = await _predict_pause(self._run, self._order, self._observer)

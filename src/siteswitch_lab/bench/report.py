@@ -29,7 +29,11 @@ def report(rate: float, keys: int) -> Benchmark:
         reported = {(line.kind, line.key) for line in export.findings}
         lost = {(call.kind, call.key) for call in trial.calls() if call.method == "PUT" and call.acknowledged}
         trial.expect(lost <= reported, "every acknowledged write is in the report", len(lost - reported))
-        trial.expect(len(reported - lost) <= FALSE_ALARM_SHARE * len(reported), "few other keys are", len(reported))
+        listed = sum(failover.result["counts"].values())
+        trial.expect(listed - len(lost) <= FALSE_ALARM_SHARE * listed, "few other keys are", listed)
+        # The comparison, which may have ended by now, adds the lab's older pages that list a lost file.
+        others = [read.key for read in trial.send("GET", reported - lost) if (read.kind, read.status) != ("page", 503)]
+        trial.expect(len(others) <= FALSE_ALARM_SHARE * len(reported), "few are added but unavailable pages", others)
         return {
             "report_seconds": round(failover.end - failover.start, 3),
             "export_seconds": round(export.end - export.start, 3),
