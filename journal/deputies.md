@@ -1,6 +1,6 @@
 # Deputies: every statement runs as its table's owner
 
-**This is built, and has not shipped.** An independent check of the first build [found a new way to the harness's rights, and two regressions](#what-an-independent-check-found), so the release still has [the list](proving-plain.md). The files and tests that this page names belong to that build.
+**This is built, and has not shipped.** An independent check of the first build [found a new way to the harness's rights, and two regressions](#what-an-independent-check-found), so the release still has [the list](proving-plain.md). The files and tests that this page names belong to that build, which is kept as [a patch](variants/deputies.patch) on `8fd48c0b`.
 
 **The problem.** The harness ran a statement on an application's table with its own rights if [a list](proving-plain.md) said that the table had no code. Each audit found that list wrong, the last one [within the hour](bugs/range-function-ran-as-the-harness.md).
 We wanted no list: every such statement runs as the table's owner, and a harness with no right on the table shows that none is left over.

@@ -1,10 +1,48 @@
 # Where the time goes
 
-`siteswitch bench fleet judge` prints these tables from a run's record. [The fourth climb](full-size/fourth-climb.md) and [the third](full-size/third-climb.md) describe the runs at the full size, and [the second](full-size/second-climb.md) the thin ones.
+`siteswitch bench fleet judge` prints these tables from a run's record. [The fifth climb](full-size/fifth-climb.md), [the fourth](full-size/fourth-climb.md) and [the third](full-size/third-climb.md) describe the runs at the full size, and [the second](full-size/second-climb.md) the thin ones.
+
+## The full size, with 0.7.1
+
+The newest run, at `e802d49b` and the defaults, on 254 machines with 1,194 cores. It failed one rule, since its comparison was late. The switch is the one of two that paused for longer.
+
+|  | Half; 90%; the last, s | The least, s | Computing; sending; on disk; stolen; waiting, % | Waiting for | The last |
+| --- | --- | --- | --- | --- | --- |
+| loading | 196.7; 270.8; 471.5 (of 240) | 109: its computing spread over every core, or its bytes over every disk, whichever is longer | 36; 6; 1; 5; 53 |  | west-meter-87: a slower machine; west-meter-124: a slower machine; west-meter-48: a slower machine |
+| filling | 112.1; 156.9; 179.5 (of 237) | 1.87: a cell's texts and pages, read once from a disk | 24; 13; 1; 8; 55 | the stores' answers | west-web-90: a slower machine; east-web-111: a slower machine; east-web-113: a slower machine |
+| switch: from the command | 14.96; 15.18; 19.47 (of 40) | 0.16: a round trip to fence and hand over, and one for the first put | 25; 16; 2; 13; 44 | check 4.37 s; drain 8.44 s; fence 0.57 s; drain the rest 0.37 s; open the new epoch 0.98 s; write through a guard 2.54 s | 26: a slower machine; 25: a slower machine; 35: a slower machine |
+| switch: the pause | 0.9; 1.116; 5.408 (of 40) | 0.12: half a round trip to hand over, and one for the first put | 24; 16; 2; 11; 47 | check 4.37 s; drain 8.44 s; fence 0.57 s; drain the rest 0.37 s; open the new epoch 0.98 s; write through a guard 2.54 s | 26: a slower machine; 25: a slower machine; 35: a slower machine |
+| failover: puts | 1.811; 2.622; 3.458 (of 40) | 0.16: a round trip to seal the old epoch, and one for the first put | 25; 12; 2; 10; 51 | check 0.15 s; seal 0.18 s; apply tombstones 2.34 s; report 3.08 s; write through a guard 0.00 s | 32: a slower machine; 31: a slower machine; 39: a slower machine |
+| failover: the report | 4.941; 5.001; 5.222 (of 40) | 0.16: a round trip to seal the old epoch, and one to record that the report is complete | 29; 12; 2; 10; 46 | check 0.15 s; seal 0.18 s; apply tombstones 2.34 s; report 3.08 s; write through a guard 0.00 s | 32: a slower machine; 30: a slower machine; 8: a slower machine |
+| comparing: files | 185.3; 251; 331.1 (of 40) | 1.35: a cell's index of files, read once from its three disks, with the rest beside that | 43; 17; 3; 9; 29 | the stores' answers | 25: one process with no time to spare; 14: a slower machine; 19: more work |
+| comparing: content | 104.4; 191.8; 252.7 (of 40) | 1.35: a cell's index of files, read once from its three disks, with the rest beside that | 45; 17; 3; 9; 25 | the stores' answers | 33: a slower machine; 34: a slower machine; 20: waiting for others |
+| comparing: links | 340.8; 341.7; 345 (of 40) | 1.35: a cell's index of files, read once from its three disks, with the rest beside that | 40; 17; 3; 9; 31 | the stores' answers | 31: a slower machine; 33: a slower machine; 1: waiting for others |
+| rejoin and repair | 58.75; 61.85; 70.35 (of 40) | 20.2: two round trips, and the 2509 MB written since the stall, once over the link | 26; 17; 2; 11; 44 | check 0.10 s; save the stranded writes 1.65 s; repair 24.17 s; catch up 45.18 s; wait for west to hold the repairs 6.55 s | 21: a slower machine; 18: a slower machine; 35: a slower machine |
+| lost machines: the longest wait | 0.204; 0.474; 2.531 (of 40) | 0.12: the pause of the switches that go on meanwhile | 27; 16; 3; 10; 44 | a switch, or a replica's promotion | 0: a fault; 11: a slower machine; 27: a slower machine |
+
+|  | Reads: median; p99, ms | Page puts: median; p99, ms | The least put, ms | Computing; sending; on disk; stolen; waiting, % |
+| --- | --- | --- | --- | --- |
+| steady_1.0 | 13.5; 608.9 | 235.2; 1281.3 | 80 | 23; 17; 3; 14; 43 |
+| steady_0.8 | 12.3; 332.0 | 207.5; 1942.4 | 80 | 24; 17; 3; 11; 46 |
+| survivor | 17.4; 1217.7 | 418.3; 6145.6 | 80 | 50; 16; 3; 9; 22 |
+
+| Phase | Times the least | The tail, from 90% to the last | What it says |
+| --- | --- | --- | --- |
+| Loading | 4.3 | 43% of the time | One shard's rows took over 400 s, and the next slowest 320. |
+| A switch, from the command | 120 | 22% | It waits: 4.4 s for the check, and 8.4 for rounds of the drain. The same cell or two were last in most rounds. |
+| Its pause | 45, and 7.5 for half the cells | 79% | The site opened within a second. One starved cell then took 4 s more over its first put. |
+| A failover's puts | 22 | 24% | The promotion took 2.3 s. |
+| Its report | 33 | 4% | The tail is gone. Every cell takes 5 s, so what is left is the chain of calls. |
+| Comparing the files | 245, and 137 for half the cells | 24% | Listing needs 120 to 230 s on a sound cell. The last cell's machine was doing another cell's walk too, which the rule for causes cannot see. |
+| The rejoin | 3.5 | 12% | Catching up took 45 s and the repair 24, with the machines 44% idle. |
+| A page put | 2.6 to 2.9 at the median, and 16 to 24 at p99 | | 32 machines had over 30% stolen. |
+
+**What stands in the way.** The tails of the report and the comparison are now small, and what is left is mostly in every cell. A listing cannot come near its least through the S3 API: [Garage's own tree](comparing-in-five-minutes.md#garages-own-tree) could, and does not ship.
+A switch waits for its sickest database in each round, and opens all cells at once. A failover records its losses before it opens. Each of those is a change to the protocol.
 
 ## The full size, bare
 
-The newest run, at `1ed5f06b`, had the machines, data and load of the next section, and `carry_bytes = 0`. It failed, and never came to the loss of machines.
+The fourth climb, at `1ed5f06b`, had the machines, data and load of the next section, and `carry_bytes = 0`. It failed, and never came to the loss of machines.
 
 |  | Half; 90%; the last, s | The least, s | Computing; sending; on disk; stolen; waiting, % | Waiting for | The last |
 | --- | --- | --- | --- | --- | --- |

@@ -113,9 +113,11 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [Generated values that a migration computed were not compared](generated-values-without-digests.md)
 - [`adopt --remove` wrote over headers that old code had replaced](give-back-overwrites-newer-headers.md)
 - [`adopt --remove` deleted objects whose copies had been given up](give-up-deletes-originals.md)
+- [A give-up made a withdrawn file public again](give-up-made-a-file-public-again.md)
 - [A given-up file's name was handed to another upload](given-up-name-reused.md)
 - [A lost replacement was reported under a random name, and its old bytes came back](given-up-replacement-unreported.md)
 - [A guard that ran through `adopt --remove` served stale copies](guard-runs-through-a-removal.md)
+- [A failover applies only the adopted rows of an unanswered transaction (open)](half-of-a-partial-transaction.md)
 - [Under ASGI, a request committed though its client had hung up](hang-up-in-a-middleware-commits.md)
 - [A client that hung up had its rows undone, but not its file or its `cache.add`](hang-up-keeps-what-was-undone.md)
 - [`If-Match` got 412 though the ETag still matched](if-match-failed-on-the-same-etag.md)
@@ -279,6 +281,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A write through Django's cursor.stream was silently lost](streamed-write-was-lost.md)
 - [K167: a logical subscription wrote past the fence](subscription-wrote-past-the-fence.md)
 - [A planned switch cut off slow `on_commit` work](switch-cuts-off-on-commit-work.md)
+- [A switch did not name a sequence that `adopt` had just let go](switch-did-not-name-what-adopt-had-let-go.md)
 - [K160: a switch went to a site that lacked a policy](switch-dropped-row-security.md)
 - [A switch left an acknowledged `setval` in the journal](switch-left-a-setval-in-the-journal.md)
 - [K166: a switch left a rebuilt table's rows behind](switch-loses-a-rebuilt-table.md)
@@ -381,6 +384,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 ## tests/gateway
 
 - [A cache URL with a namespace had database 0 emptied](cache-url-with-a-namespace.md)
+- [A cancel that reached another gateway stopped a commit](cancel-through-another-gateway.md)
 - [A Flush sent a success ahead of its commit's refusal](flush-sent-a-success-before-a-refusal.md)
 - [The gateway left its clients waiting for a deposed primary](gateway-hangs-on-a-deposed-primary.md)
 - [K177: a commit that was kept got 57P01](kept-commit-gets-57P01.md)
@@ -404,7 +408,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 
 ## tests/journal
 
-- [Carried pages wait on a full link (open)](carried-pages-wait-on-a-full-link.md)
+- [Carried pages wait on a full link (partly open)](carried-pages-wait-on-a-full-link.md)
 - [Keepers never noticed a damaged parcel](damaged-parcel-unnoticed.md)
 - [A failover had the witness read its parcels hundreds of times](failover-reread-every-parcel-file.md)
 - [K54: one large transaction stopped the journal's collection for good](k54-journal-never-collected.md)
@@ -418,6 +422,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 
 - [A database whose disk hung was not replaced](hung-disk-was-not-replaced.md)
 - [The judge called planted losses false alarms](judge-called-planted-losses-false.md)
+- [A slow replica was dropped, and so could not take over (K311)](slow-replica-could-not-take-over.md)
 - [`bench scale` took an honest "unknown" for a failure](switch-to-a-site-with-no-database.md)
 - [A database node led from an old disk (K107)](watcher-promotes-old-disk.md)
 
@@ -464,10 +469,12 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 
 ## tests/simulation
 
+- [A failover's stores were not compared in five minutes, and its report did not say where](a-complete-report-did-not-say-which-cells-were-unverified.md)
 - [A controller that answered was trusted to know, and a silent one to have stopped](a-controller-that-answers-may-know-nothing.md)
 - [A hold and a fence together outlasted the allowed pause](a-hold-and-a-fence-outlast-the-pause.md)
 - [`abort` crashed on a switch to a site that had lost its seat](abort-met-a-site-with-no-seat.md)
 - [`abort` said that it had ended a switch that went ahead](abort-outrun-by-its-switch.md)
+- [An aborted switch understated its pause, if the old site broke as its jobs stopped](aborted-switch-understated-its-pause.md)
 - [A write that never committed was listed as lost](applied-write-listed-as-lost.md)
 - [An armed failover ended at one failed save](armed-failover-ended-at-a-failed-save.md)
 - [An armed failover wrote before its `before` hook, or skipped it](armed-failover-wrote-before-its-hook.md)
@@ -495,6 +502,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [Resends and replays crossed the writes of a voided history](copies-crossed-a-voided-history.md)
 - [`status` listed a place whose keepers were still copying](copying-keepers-count-as-answering.md)
 - [A create-only put took a lost file's name](create-only-put-takes-a-lost-name.md)
+- [One dead database at the new site paused every cell for 45 s](dead-database-held-the-whole-pause.md)
 - [A delete got 412 for a key whose creation was lost](delete-if-it-exists-of-a-lost-key.md)
 - [A delete that named a lost key's older version succeeded](delete-names-a-lost-keys-older-version.md)
 - [After each site had gone on in turn, a delete stood at one site only](delete-stands-at-one-site.md)
@@ -508,10 +516,13 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A doubted row held up its acknowledged change](doubted-row-holds-up-its-change.md)
 - [A put that no site had held up the acknowledged writes beneath it](doubtful-put-holds-up-replays.md)
 - [A switch's drain dropped upheld deletes](drain-drops-upheld-deletes.md)
+- [A switch opened without some bodies, after a restore and the loss of an auditor](drain-forgot-its-watermark.md)
 - [A drain passed over a body store that its auditor had not been given](drain-passed-over-a-missing-store.md)
 - [A rehearsal's dry run held requests](dry-rehearsal-runs-hooks.md)
 - [Dry runs, a prompt and a rolling check that did not say what would happen](dry-runs-and-prompts-that-did-not-hold.md)
 - [Auditors left part of their duties to each other](duties-left-to-nobody.md)
+- [A rejoin served an edited row with a later upload](edited-row-served-with-a-later-upload.md)
+- [A rejoin served an edited row without its file](edited-row-served-without-its-file.md)
 - [Just after a failover, a client did not see its own write](editor-misses-own-write-after-a-failover.md)
 - [Just after a switch, a client did not see its own write](editor-misses-own-write-after-a-switch.md)
 - [Puts that never committed stayed open, since an emptied keeper did not vote yet](emptied-keeper-not-heard.md)
@@ -522,6 +533,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A failover whose scribe restarted as it sealed was taken up by nobody](failover-dropped-by-its-scribe.md)
 - [A failover dropped a write that a restore had lost, as replaced](failover-moots-a-restored-write.md)
 - [A failover took no write until every carried body had crossed twice](failover-waited-for-every-body.md)
+- [A failover lost carried puts whose key the old site could have given it](failover-without-the-sealing-key.md)
 - [`status` said that a failover to a fenced site would lose nothing](fenced-site-is-said-to-risk-nothing.md)
 - [A starting process put its cache entries on the spare node](filling-chose-the-spare-cache-node.md)
 - [`upgrade --finish` shut out a guard that was running](finish-shut-out-a-running-guard.md)
@@ -546,12 +558,14 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A guest took a seat without the bodies that a lost write had covered](guest-lacked-an-uncovered-body.md)
 - [A guest was never ready after a failover that listed a dangling file](guest-never-ready-after-a-failover.md)
 - [A database without the sealing key served half a transaction](half-a-transaction-without-the-key.md)
+- [A held page was served without its file, until the report came to it](held-page-outlived-its-file.md)
 - [A switch's hold locked the limiter shut](held-writes-locked-the-limiter.md)
 - [Keepers that filled during a hold could never be freed](hold-filled-the-keepers-for-good.md)
 - [A failover was done, and its `after` hook was never told the writer](hook-was-never-told-the-writer.md)
 - [A failover's hooks took it past five minutes](hooks-outlast-a-failover.md)
 - [An incomplete failover let a failed delete remove an acknowledged put](incomplete-failover-deletes-an-early-put.md)
 - [An incomplete failover dropped puts whose parcels it held](incomplete-failover-drops-parcels.md)
+- [A job kept rows in memory that a rejoin had deleted](jobs-kept-rows-that-a-repair-deleted.md)
 - [Jobs stayed stopped after an abort, or restarted during a switch](jobs-out-of-step-with-their-switch.md)
 - [The journal was collected on the marks of a restored database](journal-collected-on-stale-marks.md)
 - [A closed line hid an acknowledged write from the next failover's report](k01-closed-line-hides-lost-write.md)
@@ -611,6 +625,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A missing body's line was closed as deleted during a full copy](l4-missing-body-closed-as-deleted.md)
 - [A rejoin never ended after the writer's database had restarted twice](l5-rejoin-waits-for-a-second-restart.md)
 - [A carried page of over 1 MiB hung a failover, and blocked every switch](large-carried-page-stops-every-move.md)
+- [Large puts waited at every turn of a lag](large-puts-waited-at-every-turn-of-a-lag.md)
 - [One large transaction made a database's takeover last minutes](large-transaction-keeps-a-new-primary-out.md)
 - [A new deployment never took a write if its auditors started late](late-auditors-stop-a-new-deployment.md)
 - [A rejoin's late call stopped the new writer](late-call-rewinds-the-writer.md)
@@ -621,6 +636,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A key's line hid its other lost writes](line-hides-a-write.md)
 - [A line of a voided failover stayed open for a write that was there](line-of-a-voided-failover-stayed-open.md)
 - [A page that listed a lost file was in no report](listing-row-in-no-report.md)
+- [A lone primary that lost its disk took its last bare puts with it](lone-primary-loses-its-last-bare-puts.md)
 - [A site that went on alone missed a delete](lone-site-trusts-a-refusal.md)
 - [A lone site's write was not listed if its database was restored before the rejoin](lone-write-unlisted-after-a-restore.md)
 - [No fix: what a site writes alone has one copy](lone-writes-have-one-copy.md)
@@ -649,6 +665,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [One parcel that no keeper had stopped the refill of all the others](one-missing-parcel-stops-a-refill.md)
 - [One timeout of one database failed a rejoin](one-timeout-failed-a-rejoin.md)
 - [An overruled choice left a page unavailable](overruled-choice-left-a-page-down.md)
+- [An overtaken switch was done without its bodies](overtaken-switch-done-without-its-bodies.md)
 - [What a resend had overwritten was left out, or was a conflict for nothing](overwritten-write-misreported.md)
 - [After an incomplete failover, Django could not finish a file's delete](own-delete-taken-for-resend.md)
 - [A page saved after a failover was served without its lost file](page-lists-lost-file.md)
@@ -660,7 +677,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [The reported pause left out part of a hold](pause-left-out-part-of-a-hold.md)
 - [The finding of a presumed write that had been replayed never ended](presumed-replay-never-ends.md)
 - [A replay that never committed was taken for done](presumed-replay-taken-for-done.md)
-- [Behind a proxy that hides a hang-up, an abandoned put replaces a later one (K276, open)](proxy-hides-a-hang-up.md)
+- [Behind a proxy that hides a hang-up, an abandoned put replaced a later one (K276)](proxy-hides-a-hang-up.md)
 - [A put that was abandoned during a refill was listed as maybe lost](put-abandoned-during-a-refill.md)
 - [Reads of one lost, much-edited page swamped the survivor](reads-of-a-lost-busy-page-swamped-the-survivor.md)
 - [After a power cut, puts that never committed needed `--give-up-on`](rebooted-keepers-need-a-give-up.md)
@@ -674,6 +691,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [Puts that no keeper had stored were not marked bare](refused-parcels-not-marked-bare.md)
 - [A resend got 412, and the rejoin then made that write current](refused-resend-is-replayed.md)
 - [A resend got 412, and its write was served later](refused-resend-was-served-later.md)
+- [A switch hid half a minute of refused writes](refused-writes-hidden-in-the-last-copy.md)
 - [`rejoin` was `done` before the old site had the replays](rejoin-done-before-the-replays.md)
 - [A rejoin gave one user's row another user's file](rejoin-gave-a-row-another-users-file.md)
 - [A rejoin replayed a transaction's files and left out its rows](rejoin-parted-rows-from-their-files.md)
@@ -699,6 +717,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [The resend of a put that took effect got 412](resend-of-a-replaced-put-gets-412.md)
 - [The resend of a given-up upload overwrote a later edit that a failover had lost](resend-overwrites-lost-edit.md)
 - [A resend was acknowledged, and then given up](resend-races-a-give-up.md)
+- [A body that a resend had put back was missing from `at_risk_keys`](resent-body-was-not-at-risk.md)
 - [A lost put was called given up, though its resend had succeeded](resent-put-is-given-up.md)
 - [A restart that was announced twice gave a false alarm](restart-announced-twice.md)
 - [A switch was `done` to a crashing job, once its controller had restarted](restarted-controller-forgot-the-jobs.md)
@@ -721,7 +740,9 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A site that had gone on alone never got a transaction of the other's](rival-never-gets-a-transaction.md)
 - [A stranded write was dropped for a later one that had never seen it](rival-write-taken-for-a-replacement.md)
 - [A give-up left a key at a revision that could not be served](rollback-lists-a-lost-write.md)
+- [A failover counted a rotted row as here](rotted-row-decided-an-open-write.md)
 - [A restored standby served one row of a transaction without the others](row-copied-ahead-of-its-transaction.md)
+- [A rejoin served a row with another write's file](row-served-with-a-missed-file.md)
 - [S3 acknowledged a delete that the guard had refused](s3-acknowledged-a-refused-delete.md)
 - [A scribe that could not reach its database kept office](scribe-without-its-database-kept-office.md)
 - [A body that only the keepers had waited for `reconcile`](scrubber-reads-no-parcels.md)
@@ -729,13 +750,16 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A writer that was seeded from the standby never took writes again](seeded-writer-stays-closed.md)
 - [A shard that was backed up before the others stayed behind for good](shards-backed-up-in-turn.md)
 - [One slow auditor made a sound store go backwards](slow-auditor-made-a-store-go-backwards.md)
+- [A slow cell kept a switch from going back for a dead one](slow-cell-excused-a-dead-one.md)
 - [Under a slow clock, `If-Modified-Since` got 304 for replaced and deleted bytes](slow-clock-kept-old-bytes-in-caches.md)
+- [A slow store made a failover write its report again, and a slow database ended a rejoin](slow-look-repeated-the-report.md)
 - [A slow write that listed a file was refused](slow-write-with-links-refused.md)
 - [A sound database was taken to have gone backwards](sound-database-distrusted-after-a-switch.md)
 - [A first start with a spare place listed never opened an epoch, and nothing said why](spares-stop-the-first-start-unexplained.md)
 - [The standby called rows lost on a deposed primary's word](standby-believed-deposed-primary.md)
 - [The standby kept the row of an unanswered write that the writer had refused](standby-keeps-a-refused-write.md)
 - [Restoring the standby's database destroyed conflicts' bodies at both sites](standby-restore-sweeps-conflicts.md)
+- [`status` called a standby ready that no switch could have reached](status-called-a-stuck-standby-ready.md)
 - [A body store went back unnoticed while its watermark was being written](store-goes-back-under-its-watermark.md)
 - [One stray body made a report read most of a stall's lost bodies](stray-body-defeats-a-sample.md)
 - [A failover was dropped if its scribe and controller both restarted](successor-drops-a-failover.md)
@@ -745,6 +769,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A move was done to a site that could not serve](switch-went-to-a-site-with-no-application.md)
 - [A third failover listed a write that the first had found moot](third-failover-lists-a-moot-loss.md)
 - [New transactions kept a restarted shard closed](transactions-keep-a-restarted-shard-closed.md)
+- [A switch went back because a slow store let the watermark pass its trial write](trial-write-outrun-by-the-watermark.md)
 - [Two cache nodes that were emptied in turn made a cell check every held page singly](two-emptied-caches-made-a-cell-shed-reads.md)
 - [A rebuilt site and a new witness never voted](two-empty-keepers-never-vote.md)
 - [A delete with no outcome let a page be served while its file was lost](undecided-delete-excused-a-lost-file.md)
@@ -796,6 +821,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A URL with other libpq options passed `check --offline`, and then no write worked](libpq-options-fail-every-write.md)
 - [An application's `PGPORT` kept its guard from the database](list-of-ports-keeps-the-guard-out.md)
 - [A view took a sequence's name while the harness waited](name-swapped-behind-a-lock.md)
+- [A new primary on a starved machine drowned in logins](new-primary-drowned-in-logins.md)
 - [One row that a `NOT VALID` check refused stopped the standby's tables](not-valid-check-stopped-the-standby.md)
 - [Numbers were handed out again after a takeover, a restore or a restart of their sequence](numbers-handed-out-again.md)
 - [`adopt --observe` did not list a migration that adoption would refuse](observing-missed-a-migration.md)
@@ -803,6 +829,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [In mid-upgrade, a controller of 0.3.0 did not show other shards' new findings](old-controller-hides-findings.md)
 - [PostgreSQL 15 got advice to start it or make room in it](old-postgresql-unnamed.md)
 - [Losing either database node of a shard stopped its writes](one-database-node-stops-writes.md)
+- [One slow eviction emptied a cache node](one-slow-eviction-emptied-a-cache.md)
 - [A transaction that was left open slowed every write](open-transaction-slows-writes.md)
 - [An owner that called itself `pg_restore` wrote past the guard](owner-passed-for-a-restore.md)
 - [A process could go back to a deposed primary](process-returns-to-a-deposed-primary.md)
@@ -824,6 +851,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A table that was set unlogged was served empty after a crash](table-set-unlogged.md)
 - [A takeover ended a call with an `AttributeError`](takeover-gives-an-attribute-error.md)
 - [Confined code left a type behind for the harness](temporary-type-outlived-confinement.md)
+- [A writer's temporary type ran as the table's owner](temporary-type-ran-as-the-owner.md)
 - [A throttled request failed at once (K114)](throttling-has-many-names.md)
 - [A request that timed out at a busy Cassandra raised ValueError](timed-out-request-raised-valueerror.md)
 - [A trial write that was cut short left its object for good](trial-object-stays.md)
@@ -834,6 +862,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [A schema's upgrade kept giving way to the harness's own calls](upgrade-gives-way-without-end.md)
 - [Under steady commits, an upgrade of the schema never got its lock](upgrade-never-gets-its-lock.md)
 - [After an upgrade in an emergency, lost keys were served from the cache](upgrade-serves-cached-lost-keys.md)
+- [Any login could have the harness's function compiled with its own types](validator-compiled-the-harness-s-function.md)
 - [Between PostgreSQL 16 and 18, one value stopped the standby's tables](values-between-versions.md)
 - [PostgreSQL 16 went on sending rows that its replica might lack](version-16-went-on-sending.md)
 - [Any login had its view read as the harness](view-with-a-triggers-name.md)
@@ -849,7 +878,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [Not reproduced: two healthy files were reported dangling during a switch](healthy-files-reported-dangling.md)
 - [No fix: a database's last copy lacks what the lost primary took alone](last-copy-lacks-lone-writes.md)
 - [Listed faults that break no promise](limits-that-break-no-promise.md)
-- [A lone primary that loses its disk takes its last bare puts with it](lone-primary-loses-its-last-bare-puts.md)
+- [A walk that left a starved auditor made another cell's comparison late](moved-walk-swamped-a-sound-cell.md)
 - [The resend of a lost write was acknowledged, and nothing was written](resend-acknowledged-for-lost-write.md)
 - [A switch said that a blob store had restarted, though none had](silent-store-called-restarted.md)
 - [No fix: a machine whose clocks were stopped may serve a deleted key](suspended-machine-serves-a-deleted-key.md)

@@ -2,13 +2,13 @@
 
 The brief's site has 40 cells: 40 million pages, 400 million files, 2,000 edits and 400,000 reads a second. [Four cells](../the-climb.md) have run. This page has the steps for the four runs that
 lead to the whole, and what was done to the lab so that they waste no machine time. [A and B](first-runs.md) and [most of C](run-c.md) were made for 0.6.0, and [again](second-climb.md) for 0.7.0, when C did not get past its switches.
-[The third climb](third-climb.md) took C to its end, and **it passed.** [The fourth](fourth-climb.md) repeated it with nothing carried, and **failed.** **D has not been made.** Run C burns 20 core-hours a minute.
+[The third climb](third-climb.md) took C to its end, and **it passed.** [The fourth](fourth-climb.md) repeated it with nothing carried, and **failed.** [The fifth](fifth-climb.md) had the defaults again, and kept fourteen of fifteen rules: **its comparison was late.** **D has not been made.** Run C burns 20 core-hours a minute.
 
 | Run | Its question | Machines, as count x cores | Options of the run |
 | --- | --- | --- | --- |
 | A. One full cell | Do its p99 and its comparison hold with cold disks and a real network? Do its disks fit? | 10, with 40 cores. Each site 1 x 6 and 3 x 4; witness 1 x 1; clients 1 x 3 | `--rate 50 --reads 10000` |
 | B. Forty thin cells, with 1% of the data | Do the central roles and a move hold at 40 shards? What does a cell pay for having 39 neighbours? | 94, with 394 cores. Each site 5 x 6 and 40 x 4; witness 3 x 2; clients 1 x 8 | `--reads 4000 --step steady --step switches --step emergency` |
-| C. The whole data and load | Does the brief's site move? | 254, with 1,194 cores. Each site 45 x 6 and 80 x 4; witness 3 x 2; clients 1 x 8 | `--switches 2 --limit-s all 2400` |
+| C. The whole data and load | Does the brief's site move? | 254, with 1,194 cores. Each site 45 x 6 and 80 x 4; witness 3 x 2; clients 1 x 8 | `--switches 2 --steady-s 15 --limit-s all 2080` |
 | D. A machine for each role, with 1% of the data | Does a move depend on the number of machines? | 998, with 1,042 cores. Each site 17 x 2 and 480 x 1; witness 3 x 2; clients 1 x 8 | `--reads 40000` |
 
 In A and C a cell has three machines at each site, each with a Garage node. The *front* has three web processes, their readers and Valkey. The *primary* has PostgreSQL and the auditor, and the *replica*

@@ -10,7 +10,7 @@ What do [the comparison's cursor](../comparing-by-stretches.md) and the quicker 
 
 ## The answer
 
-At `1ed5f06b`, on 254 machines, for 993 core-hours. **It failed, and answered only half of its question.** [run-c-bare.json](run-c-bare.json) is the benchmark's output, less two paths. [result.json](result.json) is still the third climb's.
+At `1ed5f06b`, on 254 machines, for 993 core-hours. **It failed, and answered only half of its question.** [run-c-bare.json](run-c-bare.json) is the benchmark's output, less two paths.
 Loaded pages had 2 KB, and loaded files after the first million 256 bytes. In the steady phases 131 of the sites' 250 machines had over 10% of their time stolen, and 47 over 30%.
 
 - **Eleven of the thirteen rules passed,** over 1,707,239 writes. The stall held 55,955 acknowledged writes, and not 60,000, since the cut came 2 s early. The report listed 54,228 keys after 36 s, with no false alarm, and with none missing of the 254,642 surveyed.

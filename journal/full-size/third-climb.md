@@ -64,7 +64,7 @@ The loading is unchanged. A primary's machine has no idle core for its first 130
 One full cell has now passed every step, and forty thin ones most. Neither says how long the slowest of forty full cells takes, or whether a switch gets past it.
 
 At `7cd3e082`, on 254 machines, for 933 core-hours. **It passed:** all thirteen rules held over 1,889,091 writes, and both sites agreed with the clients on all 1,411,962 written keys.
-[result.json](result.json) is the benchmark's output, less two paths. [docs/scale.md](../../docs/scale.md#on-many-machines) sets each figure beside its target, and nearly every one for speed is missed.
+[run-c-third.json](run-c-third.json) is the benchmark's output, less two paths. [The next page](fourth-climb.md#beside-the-third-climb) sets each figure beside its target, and nearly every one for speed is missed.
 
 | Seconds | Starting the machines, and copying | Loading | Filling | Warm-up and steady | The emergency | Two switches | Lost machines | The comparison's end | The last reads |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
