@@ -8,6 +8,8 @@
 
 **Fix.** After its check, a switch that leaves anything behind also asks its own site's database what is unprotected now.
 
-**Cost.** Two more queries in such a switch, before its pause. A switch whose survey names nothing still goes by the survey.
+**Cost.** About five more queries in such a switch. They come before its pause, but within that of a way back.
+
+**Still open.** A switch whose survey names nothing goes by the survey, and says that no write was lost. It has no test.
 
 **Test.** `test_what_cannot_be_copied_is_named_and_refuses_a_switch_unless_it_is_left_out`, in tests/adoption/test_left_out.py. Without the fix it fails only if no survey comes between the two commands.

@@ -117,7 +117,8 @@ class _Switching:
         self._warnings = await trial.before_switch(self._run, self._order, self._state, self._observer.survey)
         if operation.unprotected_tables and (tables := self._site.stores.tables()):
             # The survey's list may be from before an `adopt`. The check has shown that both sites protect the same.
-            protected = (await tables.layout()).protected
+            layout = await tables.layout()
+            protected = {*layout.protected, *layout.kept_sequences}
             named = {*operation.unprotected_tables, *await tables.unprotected(self._site.config.adopt.leave_out)}
             operation.unprotected_tables = sorted(name for name in named if name not in protected)
 

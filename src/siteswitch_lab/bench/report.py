@@ -12,6 +12,8 @@ from siteswitch_lab.plan import BARE
 
 STALLED = ("content", "blobs")
 FALSE_ALARM_SHARE = 0.02
+_FIRST_FILE = 10**9
+"""No page that is already on the lab lists these. One that did would rightly be in the report."""
 
 
 @benchmark
@@ -21,7 +23,8 @@ def report(rate: float, keys: int) -> Benchmark:
 
     def script(trial: Trial) -> Figures:
         stall(trial, *STALLED)
-        with trial.load(pages=range(2 * keys), files=range(keys // 5), delete_share=0, reads_per_write=0):
+        files = range(_FIRST_FILE, _FIRST_FILE + keys // 5)
+        with trial.load(pages=range(2 * keys), files=files, delete_share=0, reads_per_write=0):
             time.sleep(keys / rate)
         trial.fault("kill", trial.writer)
         failover = trial.require(trial.command("failover", "--to", trial.standby, "--via", trial.standby), "done")
@@ -29,11 +32,7 @@ def report(rate: float, keys: int) -> Benchmark:
         reported = {(line.kind, line.key) for line in export.findings}
         lost = {(call.kind, call.key) for call in trial.calls() if call.method == "PUT" and call.acknowledged}
         trial.expect(lost <= reported, "every acknowledged write is in the report", len(lost - reported))
-        listed = sum(failover.result["counts"].values())
-        trial.expect(listed - len(lost) <= FALSE_ALARM_SHARE * listed, "few other keys are", listed)
-        # The comparison, which may have ended by now, adds the lab's older pages that list a lost file.
-        others = [read.key for read in trial.send("GET", reported - lost) if (read.kind, read.status) != ("page", 503)]
-        trial.expect(len(others) <= FALSE_ALARM_SHARE * len(reported), "few are added but unavailable pages", others)
+        trial.expect(len(reported - lost) <= FALSE_ALARM_SHARE * len(reported), "few other keys are", len(reported))
         return {
             "report_seconds": round(failover.end - failover.start, 3),
             "export_seconds": round(export.end - export.start, 3),
