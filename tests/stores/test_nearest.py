@@ -22,7 +22,10 @@ NAMES = ["plain", "a b+c.png", "é/../%41?#", "\0", "ü" * 127, *("x" * length f
 
 
 @pytest.mark.parametrize("unopened_bodies", ["s3", "seaweedfs", "cassandra"], indirect=True)
-async def test_they_give_what_was_put(bodies, kind):
+async def test_they_give_what_was_put(bodies, kind, monkeypatch):
+    """A node that is silent for 0.2 s rightly gives nothing, as the next test shows. Here only the bytes count."""
+    for limit in ("SILENCE_SECONDS", "PATIENCE_SECONDS"):
+        monkeypatch.setattr(s3_small, limit, 60)
     sizes = [0, 1, NEAREST_BYTES, *[2000] * len(NAMES)]
     stored = {((kind, name), 7): random.randbytes(size) for name, size in zip(NAMES, sizes, strict=False)}
     for object_, data in stored.items():
