@@ -41,6 +41,7 @@ Each page says who found one bug, how it showed, its cause, its fix and its test
 - [An async view's other tasks went on after it was rolled back](async-task-outlives-rollback.md)
 - [An async view deleted a file though its rows were rolled back](async-view-escapes-its-transaction.md)
 - [`audit` passed while an adopted table differed](audit-skips-adopted-tables.md)
+- [An auditor withdrew a table's change while it was being committed](auditor-withdrew-an-announced-change.md)
 - [A query outside the guard can show a commit that a failover undoes](bare-query-is-unsafe.md)
 - [A `cache.add` that followed no miss outlasted an eviction](blind-add-outlasts-an-eviction.md)
 - [A busy counter voided the entries of requests that read it](busy-counter-voids-entries.md)

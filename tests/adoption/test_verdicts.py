@@ -4,7 +4,8 @@ import asyncio
 
 import pytest
 
-from siteswitch.adoption.following import upkeep
+from siteswitch.adoption.following import adoptions, upkeep
+from siteswitch.protocol.messages.scribes import NoteTables
 from siteswitch.site.wiring import open_site
 from siteswitch_lab import configs
 
@@ -46,6 +47,24 @@ async def test_the_auditors_watch_adopted_tables_at_rest_though_their_files_name
         assert not site.config.adopt.tables
         assert site.journal.state.adoptions.generation
         assert upkeep.is_needed(site)
+
+
+async def test_the_journal_keeps_a_change_that_is_announced_until_its_transaction_has_ended(adopted):
+    """A commit announces its change first. A failover that did not know of it would serve the table."""
+
+    async def is_known_after_a_round():
+        await adoptions.announce(site, site.stores.tables())
+        await site.journal.survey()
+        return "table:notes" in site.journal.state.adoptions.changed
+
+    async with open_site(adopted.lab.config("east-auditor-0"), "east") as site, adopted.connect("east") as owner:
+        await site.journal.survey()
+        await owner.execute("BEGIN; ALTER TABLE notes ADD colour text")
+        await site.journal.amend(NoteTables("east", changed={"table:notes": False}))
+        await site.journal.survey()
+        assert await is_known_after_a_round()
+        await owner.execute("ROLLBACK")
+        assert not await is_known_after_a_round()
 
 
 async def test_a_standby_whose_tables_differ_is_not_ready(adopted):

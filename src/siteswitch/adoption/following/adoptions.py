@@ -49,11 +49,14 @@ async def distrust_migrated(site: Site, state: State) -> None:
 async def announce(site: Site, tables: Tables) -> None:
     """Makes the journal say what the writer's database does. A failover's report still needs what it said before."""
     state = site.journal.state
-    changed, generation = await tables.changed(), await tables.generation()
     known = state.adoptions
+    # A commit announces its change before any other session can see it, so a table's change is not withdrawn while
+    # its definition may be under way. The locks are read first, since they outlast the commit.
+    undecided = await tables.being_defined() if known.changed else set()
+    changed, generation = await tables.changed(), await tables.generation()
     if state.promoted and (rekeyed := [kind for kind, new in changed.items() if new]):
         await tables.call("note_lead", rekeyed)
-    verified = [] if state.failover else [kind for kind in known.changed if kind not in changed]
+    verified = [] if state.failover else [kind for kind in known.changed if kind not in {*changed, *undecided}]
     if generation > known.generation or verified or known.news(changed):
         await site.journal.amend(NoteTables(site.name, generation, changed, verified))
 

@@ -499,6 +499,13 @@ class Tables:
         rows = await self.database.fetch(sql, timeout_s=6 * TIMEOUT_S) if await self.is_upgraded() else []
         return {row[0]: row[1] for row in rows}
 
+    async def being_defined(self) -> set[str]:
+        """The kinds whose tables some open transaction holds as `ALTER TABLE` does."""
+        sql = f"""SELECT kind FROM {_SCHEMA}.adopted a JOIN pg_locks l ON l.relation = a.relation::oid
+                  JOIN pg_database d ON d.oid = l.database AND datname = current_database()
+                  WHERE mode = 'AccessExclusiveLock' AND granted"""
+        return {kind for (kind,) in (await self.database.fetch(sql) if await self.is_upgraded() else ())}
+
     async def descriptions(self) -> dict[str, Description]:
         sql = f"""SELECT kind, present, rekeyed, verified @> '{{"unwatched": true}}',
                          coalesce((verified->>'at')::bigint, 0), present->'storage'->>'file'
